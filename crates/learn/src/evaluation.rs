@@ -4,6 +4,7 @@ use half::bf16;
 use pessimist_nn::{Matrix, Mlp, TensorMap, are_all_finite};
 use serde::{Deserialize, Serialize};
 
+use crate::behavior_summary::BehaviorSummary;
 use crate::context::Origin;
 use crate::encoding::CRITIC_EVALUATION;
 use crate::normalization::{Normalization, replace_inputs};
@@ -99,6 +100,7 @@ pub struct CriticEvaluation {
     pub(crate) behavior_estimates: Estimates,
     /// The distance of each state of `behavior_estimates` from the site's logged states.
     pub(crate) diagnosis_distances: Vec<f32>,
+    pub(crate) behavior_summary: BehaviorSummary,
     /// The upload's summary. In a large fleet, its mixtures are samples of the uploaded ones.
     pub(crate) summary: Summary,
     /// Whether the uploaded distribution of the logged states agrees with the uploaded moments.
@@ -214,15 +216,14 @@ pub(crate) fn evaluate_networks<Critic>(
     cloned_actions.iter_mut().for_each(|actions| clamp_columns(actions, &states.parent.get_action_ranges()));
     let (scales, behavior_scales) = upload.critic_scales.split_at(action_count);
     let sampling_rate = states.get_sampling_rate();
+    let behavior_estimates =
+        compute_estimates(&|inputs| upload.behavior_critic.predict_rows(inputs), behavior_scales, &diagnosis_placement);
     let evaluation = CriticEvaluation {
         estimates: compute_estimates(predict_critic, scales, &placement),
         state_distances: placement.distances,
         state_indices,
-        behavior_estimates: compute_estimates(
-            &|inputs| upload.behavior_critic.predict_rows(inputs),
-            behavior_scales,
-            &diagnosis_placement,
-        ),
+        behavior_summary: BehaviorSummary::new(&behavior_estimates, &diagnosis_placement.distances, action_count),
+        behavior_estimates,
         diagnosis_distances: diagnosis_placement.distances,
         // Each sample follows the weights with which `pool_distributions` draws from that mixture.
         summary: Summary {

@@ -48,6 +48,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod behavior_summary;
 mod composition;
 mod conditioning;
 mod context;

@@ -1,11 +1,15 @@
 //! What the coordinator keeps between rounds, beside the model.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::context::SiteConstraints;
-use crate::encoding::{MERGE_STATE, MERGE_STATE_VERSION_2, MERGE_STATE_VERSION_3, MERGE_STATE_VERSION_4};
+use crate::encoding::{
+    MERGE_STATE, MERGE_STATE_VERSION_2, MERGE_STATE_VERSION_3, MERGE_STATE_VERSION_4, encode_field, encode_map,
+};
 use crate::mixture::Mixture;
 use crate::site_history::{SiteHistory, WeightedSite};
 use crate::upload::{LogStatistics, Summary};
@@ -15,15 +19,17 @@ use crate::{Error, GlobalModel};
 const ABSENCE_DECAY_FACTOR: f32 = 0.9;
 
 /// What the coordinator stores beside a version. Sites never download it. Version 0 has the default.
+///
+/// Clones share the sites' data until one changes it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MergeState {
     /// The distribution of the next evaluation states, in the version's coordinates.
     pub(crate) distribution: Mixture,
     /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
-    records: BTreeMap<String, SiteRecord>,
+    records: Arc<BTreeMap<String, SiteRecord>>,
     pub(crate) run: RunFindings,
     /// For the sites of `records` and `history`, if the task has constraints.
-    constraints: BTreeMap<String, SiteConstraints>,
+    constraints: Arc<BTreeMap<String, SiteConstraints>>,
     /// Whether `distribution` holds the inputs of a relative network.
     pub(crate) is_relative: bool,
     pub(crate) history: SiteHistory,
@@ -43,7 +49,7 @@ pub(crate) struct RunFindings {
 struct SiteRecord {
     /// The round of the site's last contribution.
     round: u64,
-    statistics: LogStatistics,
+    statistics: Arc<LogStatistics>,
     /// The site's mean weight before normalization, or `None` if it was excluded.
     support: Option<f32>,
 }
@@ -62,13 +68,28 @@ impl MergeState {
 
     /// Writes the stored format.
     pub fn to_bytes(&self) -> Vec<u8> {
-        MERGE_STATE.encode_value(self)
+        let Self { distribution, records, run, constraints, is_relative, history } = self;
+        let ((records, constraints), history) =
+            rayon::join(|| (encode_map(records), encode_map(constraints)), || encode_field(history));
+        let fields = [
+            vec![encode_field(distribution)],
+            records,
+            vec![encode_field(run)],
+            constraints,
+            vec![encode_field(is_relative), history],
+        ];
+        MERGE_STATE.join_fields(fields.into_iter().flatten())
+    }
+
+    /// Returns the state without the sites' data. Uploads get the same scores with it.
+    pub(crate) fn remove_sites(&self) -> Self {
+        Self { is_relative: self.is_relative, ..Self::from_distribution(self.distribution.clone()) }
     }
 
     /// Reads [`Self::to_bytes`], and the formats of releases 0.2.0 to 0.4.0.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
         let read_version_2 = |(distribution, records)| (distribution, records, RunFindings::default());
-        let read_version_3 = |(distribution, records, run)| (distribution, records, run, BTreeMap::new(), false);
+        let read_version_3 = |(distribution, records, run)| (distribution, records, run, Arc::default(), false);
         let earlier_fields = (MERGE_STATE_VERSION_2.decode_value(bytes).map(read_version_2))
             .or_else(|_| MERGE_STATE_VERSION_3.decode_value(bytes))
             .map(read_version_3)
@@ -109,15 +130,30 @@ impl MergeState {
         is_parent_trained: bool,
         sites: impl Iterator<Item = (&'a str, &'a Summary)>,
     ) {
-        self.records.retain(|_, record| record.is_from_run(round, index_in_run));
+        Arc::make_mut(&mut self.records).retain(|_, record| record.is_from_run(round, index_in_run));
         if self.records.is_empty() {
             self.run = RunFindings::default();
             self.history.start_run(is_parent_trained);
         }
-        self.constraints.retain(|site, _| self.records.contains_key(site) || self.history.contains_site(site));
-        for (site, Summary { statistics, constraints, .. }) in sites {
-            self.constraints.extend(constraints.clone().map(|constraints| (site.into(), constraints)));
-            self.records.insert(site.into(), SiteRecord { round, statistics: statistics.clone(), support: None });
+        let is_kept = |site: &String| self.records.contains_key(site) || self.history.contains_site(site);
+        // Within a run, every site with constraints has a record or an entry, and reports the same data each round.
+        if !self.constraints.par_iter().all(|(site, _)| is_kept(site)) {
+            Arc::make_mut(&mut self.constraints).retain(|site, _| is_kept(site));
+        }
+        let find_changes = |(site, Summary { statistics, constraints, .. }): (&'a str, &'a Summary)| {
+            let earlier = self.records.get(site).map(|record| &record.statistics);
+            let statistics = earlier
+                .filter(|earlier| ***earlier == *statistics)
+                .map_or_else(|| statistics.clone().into(), Arc::clone);
+            (site, statistics, constraints.as_ref().filter(|&new| self.constraints.get(site) != Some(new)))
+        };
+        let changes: Vec<_> = sites.collect::<Vec<_>>().into_par_iter().map(find_changes).collect();
+        let records = Arc::make_mut(&mut self.records);
+        for (site, statistics, constraints) in changes {
+            if let Some(constraints) = constraints {
+                Arc::make_mut(&mut self.constraints).insert(site.into(), constraints.clone());
+            }
+            records.insert(site.into(), SiteRecord { round, statistics, support: None });
         }
     }
 
@@ -125,8 +161,9 @@ impl MergeState {
     /// have logged the actions of a good policy, and without them the others would move it toward their own actions.
     pub(crate) fn record_supports<'a>(&mut self, round: u64, members: impl Iterator<Item = (&'a str, f32)>) -> f32 {
         let mut present_support = f32::MIN_POSITIVE;
+        let records = Arc::make_mut(&mut self.records);
         for (site, support) in members {
-            self.records.get_mut(site).expect("every contribution has a record").support = Some(support);
+            records.get_mut(site).expect("every contribution has a record").support = Some(support);
             present_support += support;
         }
         let get_support =
@@ -137,14 +174,14 @@ impl MergeState {
     /// Returns each site of the run's earlier rounds, its statistics, and whether its last contribution was excluded.
     pub(crate) fn list_run_sites(&self, round: u64, index_in_run: usize) -> Vec<(&str, &LogStatistics, bool)> {
         let records = self.records.iter().filter(|(_, record)| record.is_from_run(round, index_in_run));
-        records.map(|(site, record)| (site.as_str(), &record.statistics, record.support.is_none())).collect()
+        records.map(|(site, record)| (site.as_str(), &*record.statistics, record.support.is_none())).collect()
     }
 
     /// Returns the statistics of the usable sites that have no record in `next_state`: in a run's first merge, those
     /// that have not uploaded yet.
     pub(crate) fn list_dropped_statistics(&self, next_state: &Self) -> Vec<&LogStatistics> {
         let records = self.records.iter().filter(|(site, _)| !next_state.records.contains_key(*site));
-        records.filter(|(_, record)| record.support.is_some()).map(|(_, record)| &record.statistics).collect()
+        records.filter(|(_, record)| record.support.is_some()).map(|(_, record)| &*record.statistics).collect()
     }
 
     pub(crate) fn list_usable_constraints(&self) -> Vec<&SiteConstraints> {
@@ -152,10 +189,10 @@ impl MergeState {
     }
 
     pub(crate) fn list_statistics(&self) -> Vec<&LogStatistics> {
-        self.records.values().map(|record| &record.statistics).collect()
+        self.records.values().map(|record| &*record.statistics).collect()
     }
 
     pub(crate) fn list_usable_statistics(&self) -> Vec<&LogStatistics> {
-        self.records.values().filter(|record| record.support.is_some()).map(|record| &record.statistics).collect()
+        self.records.values().filter(|record| record.support.is_some()).map(|record| &*record.statistics).collect()
     }
 }

@@ -4,8 +4,10 @@
 //! can neither maintain that policy nor refute it. So the merge compares each run's sites with those of earlier runs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pessimist_task::Role;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::merge::aggregation::MIN_VOTER_COUNT;
@@ -36,7 +38,8 @@ pub enum PolicyBasis {
 /// The sites whose last contribution was usable, also if that was in an earlier run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteHistory {
-    entries: BTreeMap<String, SiteEntry>,
+    /// A clone shares the map until it changes, and each entry even then.
+    entries: Arc<BTreeMap<String, Arc<SiteEntry>>>,
     /// Whether an earlier run has trained the policy.
     has_inherited_policy: bool,
     /// The last round that found [`PolicyBasis::Corrected`], or 0.
@@ -64,10 +67,10 @@ pub(crate) struct WeightedSite<'a> {
 }
 
 impl WeightedSite<'_> {
-    fn create_entry(self) -> (String, SiteEntry) {
+    fn create_entry(self) -> (String, Arc<SiteEntry>) {
         let means = [&self.moments.observation.mean[..], &self.moments.action.mean].concat();
         let Self { site, action_weights, gradient_signs, .. } = self;
-        (site.into(), SiteEntry { run_count: 0, action_weights, gradient_signs, means })
+        (site.into(), Arc::new(SiteEntry { run_count: 0, action_weights, gradient_signs, means }))
     }
 
     /// Returns the mean and the standard deviation of a column of [`SiteEntry::means`].
@@ -90,7 +93,7 @@ impl WeightedSite<'_> {
 
 impl<'a> FromIterator<WeightedSite<'a>> for SiteHistory {
     fn from_iter<Sites: IntoIterator<Item = WeightedSite<'a>>>(sites: Sites) -> Self {
-        Self { entries: sites.into_iter().map(WeightedSite::create_entry).collect(), ..Self::default() }
+        Self { entries: Arc::new(sites.into_iter().map(WeightedSite::create_entry).collect()), ..Self::default() }
     }
 }
 
@@ -103,8 +106,9 @@ impl SiteHistory {
 
     pub fn start_run(&mut self, is_policy_trained: bool) {
         self.has_inherited_policy = is_policy_trained;
-        self.entries.values_mut().for_each(|entry| entry.run_count += 1);
-        self.entries.retain(|_, entry| entry.run_count <= MAX_ABSENT_RUN_COUNT);
+        let entries = Arc::make_mut(&mut self.entries);
+        entries.values_mut().for_each(|entry| Arc::make_mut(entry).run_count += 1);
+        entries.retain(|_, entry| entry.run_count <= MAX_ABSENT_RUN_COUNT);
     }
 
     pub fn contains_site(&self, site: &str) -> bool {
@@ -124,7 +128,7 @@ impl SiteHistory {
     }
 
     pub fn remove_site(&mut self, site: &str) {
-        self.entries.remove(site);
+        Arc::make_mut(&mut self.entries).remove(site);
     }
 
     /// Records the usable `sites` of `round`. Revisions are sought only with the observations' `roles`. While the basis
@@ -159,9 +163,10 @@ impl SiteHistory {
         } else {
             PolicyBasis::Present
         };
-        let recorded = sites.into_iter().zip(revisions);
+        let recorded = sites.into_par_iter().zip(revisions);
         let recorded = recorded.filter(|(_, revision)| basis != PolicyBasis::Missing || *revision >= 0.0);
-        self.entries.extend(recorded.map(|(site, _)| site.create_entry()));
+        let entries: Vec<_> = recorded.map(|(site, _)| site.create_entry()).collect();
+        Arc::make_mut(&mut self.entries).extend(entries);
         basis
     }
 

@@ -1,8 +1,6 @@
 //! Finds faulty sites. Each site has one vote, and no test uses the merge's weights, so a minority cannot win by being the
 //! best supported. Only a round with too few voters uses the run's earlier rounds, so a corrected log is trusted at once.
 
-use std::iter::repeat_n;
-
 use pessimist_task::Role;
 use rayon::prelude::*;
 
@@ -43,17 +41,25 @@ const MIN_TYPICAL_GRADIENT: f32 = 0.1;
 /// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
 pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {
     let mut statistics: Vec<_> = input.contributions.iter().map(|site| &site.scores.summary.statistics).collect();
-    let evaluations: Vec<_> = input.contributions.iter().map(|site| site.scores).collect();
-    let identifiabilities = measure_identifiabilities(&evaluations, input.get_active_site_count());
-    let list_voters =
-        |action: usize| (0..statistics.len()).filter(|&site| identifiabilities[site][action] > 0.5).collect();
-    let voters: Vec<Vec<usize>> = (0..input.states.parent.count_actions()).map(list_voters).collect();
-    let trusts = measure_trusts(input.contributions, &voters);
     let run_sites = input.states.merge_state.list_run_sites(input.states.round, input.position.index_in_run);
     if statistics.len() < MIN_VOTER_COUNT {
         let is_absent = |name: &str| input.contributions.iter().all(|contribution| contribution.site != name);
         statistics.extend(run_sites.iter().filter(|(name, ..)| is_absent(name)).map(|&(_, statistics, _)| statistics));
     }
+    let measure_votes = || {
+        let evaluations: Vec<_> = input.contributions.iter().map(|site| site.scores).collect();
+        let identifiabilities = measure_identifiabilities(&evaluations, input.get_active_site_count());
+        let list_voters =
+            |action: usize| (0..evaluations.len()).filter(|&site| identifiabilities[site][action] > 0.5).collect();
+        let voters: Vec<Vec<usize>> = (0..input.states.parent.count_actions()).map(list_voters).collect();
+        (measure_trusts(input.contributions, &voters), voters, identifiabilities)
+    };
+    let compare_units = || {
+        let partial_r_squared = pool_partial_r_squared(&statistics);
+        let roles = complete_roles(&input.states.parent.header.observations, &partial_r_squared);
+        diagnose_units(&statistics, &roles, &partial_r_squared, size_scaling)
+    };
+    let ((trusts, voters, identifiabilities), unit_findings) = rayon::join(measure_votes, compare_units);
     // The absent sites' gradients are not recorded, so their earlier verdict stands.
     let find_earlier_reversal = |site: usize| {
         let voter_count = voters.iter().filter(|voters| voters.contains(&site)).map(Vec::len).max()?;
@@ -61,10 +67,8 @@ pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>,
             |&(name, _, is_excluded): &(&str, _, bool)| is_excluded && name == input.contributions[site].site;
         (voter_count < MIN_VOTER_COUNT && run_sites.iter().any(is_excluded)).then_some(Diagnosis::ReversedEffect)
     };
-    let partial_r_squared = pool_partial_r_squared(&statistics);
-    let roles = complete_roles(&input.states.parent.header.observations, &partial_r_squared);
     let findings = [
-        diagnose_units(&statistics, &roles, &partial_r_squared, size_scaling),
+        unit_findings,
         diagnose_uploads(input.contributions, &voters),
         trusts.iter().map(|&trust| explain_trust(trust).filter(|_| input.states.settings.diagnose_effects)).collect(),
         diagnose_reward_changes(&statistics),
@@ -79,7 +83,7 @@ pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>,
             diagnosis.filter(|found| found.is_fault()).or_else(|| find_earlier_reversal(site)).or(diagnosis);
         (if diagnosis.is_some_and(Diagnosis::is_fault) { 0.0 } else { trust }, diagnosis)
     };
-    trusts.into_iter().enumerate().map(assess_site).unzip()
+    trusts.into_par_iter().enumerate().map(assess_site).unzip()
 }
 
 fn explain_trust(trust: f32) -> Option<Diagnosis> {
@@ -97,7 +101,7 @@ fn diagnose_units(
     partial_r_squared: &[f32],
     size_scaling: &SizeScaling,
 ) -> Vec<Option<Diagnosis>> {
-    let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, size_scaling)).collect();
+    let moments: Vec<Normalizations> = sites.par_iter().map(|site| scale_moments(site, size_scaling)).collect();
     let join_columns = |Normalizations { observation, action }: &Normalizations| -> Vec<(f32, f32)> {
         [observation, action]
             .iter()
@@ -105,13 +109,14 @@ fn diagnose_units(
             .collect()
     };
     let fleet = join_columns(&pool_moments(&moments));
-    let columns: Vec<Vec<(f32, f32)>> = moments.iter().map(join_columns).collect();
+    let columns: Vec<Vec<(f32, f32)>> = moments.par_iter().map(join_columns).collect();
     // A constant describes a plant, and may have any value.
     let is_comparable = |column: usize| {
         columns.iter().filter(|site| site[column].1 > 0.0).count() >= MIN_VOTER_COUNT.max(sites.len() / 2)
     };
-    let comparable: Vec<usize> = (0..fleet.len()).filter(|&column| is_comparable(column)).collect();
+    let comparable: Vec<usize> = (0..fleet.len()).into_par_iter().filter(|&column| is_comparable(column)).collect();
     let typical_scales: Vec<f32> = (0..fleet.len())
+        .into_par_iter()
         .map(|column| compute_median(columns.iter().map(|site| site[column].1).filter(|&scale| scale > 0.0)))
         .collect();
     let is_disturbance = |column: usize| roles.get(column) == Some(&Role::Disturbance);
@@ -152,7 +157,7 @@ fn diagnose_units(
         let diagnosis = if is_size { Diagnosis::UnusualPlant } else { Diagnosis::WrongUnit };
         (!outliers.iter().all(is_raised)).then_some(diagnosis)
     };
-    columns.iter().map(diagnose_site).collect()
+    columns.par_iter().map(diagnose_site).collect()
 }
 
 /// Takes the mean and the standard deviation of one column at a site and in the fleet, and the median site's
@@ -203,18 +208,7 @@ fn is_explained_by_conditions(
 /// Finds uploads whose state distribution contradicts their own moments, or whose gradients far exceed the other
 /// sites'.
 fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option<Diagnosis>> {
-    // An honest critic's gradient can grow in proportion to the distance from its log.
-    let measure_magnitude = |Contribution { scores, .. }: &Contribution| {
-        let distances =
-            scores.diagnosis_distances.iter().flat_map(|distance| repeat_n(distance.max(1.0).sqrt(), voters.len()));
-        let estimates = scores.behavior_estimates.iterate_estimates().zip(distances);
-        compute_median(estimates.map(|(estimate, distance)| {
-            // Beyond its log, a behavior model extrapolates the deviation exponentially, so the fleet's, 1, bounds it.
-            let max_deviation = if distance > 1.0 { 1.0 } else { f32::MAX };
-            estimate.gradient.abs() * estimate.standard_deviation.min(max_deviation) / distance
-        }))
-    };
-    let magnitudes: Vec<f32> = sites.par_iter().map(measure_magnitude).collect();
+    let magnitudes: Vec<f32> = sites.iter().map(|site| site.scores.behavior_summary.gradient_magnitude).collect();
     let typical_magnitude = compute_median(voters.iter().flatten().map(|&site| magnitudes[site]));
     let diagnose_site = |(site, &magnitude): (&Contribution, &f32)| {
         let is_inflated = sites.len() >= MIN_VOTER_COUNT

@@ -1,6 +1,7 @@
 //! Pools the sites' statistics: sizes, normalizations, roles, constants and coverage.
 
 use pessimist_task::{Coverage, Role};
+use rayon::prelude::*;
 
 use super::aggregation::MIN_VOTER_COUNT;
 use crate::GlobalModel;
@@ -117,7 +118,7 @@ pub fn pool_partial_r_squared(sites: &[&LogStatistics]) -> Vec<f32> {
         let find_quantile = |level| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), level);
         find_quantile(TYPICAL_QUANTILE).max(RARE_EFFECT_FACTOR * find_quantile(RARE_EFFECT_QUANTILE))
     };
-    (0..sites[0].partial_r_squared.len()).map(pool_values).collect()
+    (0..sites[0].partial_r_squared.len()).into_par_iter().map(pool_values).collect()
 }
 
 /// Returns each action's standard deviation at a typical site, and at least a fraction of that over a whole log.
@@ -136,7 +137,10 @@ pub fn find_site_constants(sites: &[&LogStatistics]) -> Vec<usize> {
         let values: Vec<f32> = sites.iter().filter_map(|site| site.get_constant(observation)).collect();
         2 * values.len() > sites.len() && values.iter().any(|&value| value != values[0])
     };
-    (0..sites.first().map_or(0, |site| site.moments.observation.mean.len())).filter(is_site_constant).collect()
+    (0..sites.first().map_or(0, |site| site.moments.observation.mean.len()))
+        .into_par_iter()
+        .filter(is_site_constant)
+        .collect()
 }
 
 /// Returns the moments that `site` would have at size 1, with a mean of NaN for an absent observation.
@@ -173,7 +177,7 @@ pub fn update_statistics(
             compute_median(sites.iter().map(compute_ratio))
         });
     }
-    let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, &size_scaling)).collect();
+    let moments: Vec<Normalizations> = sites.par_iter().map(|site| scale_moments(site, &size_scaling)).collect();
     let (mut normalizations, coverage) =
         round_statistics(&pool_moments(&moments), &pool_coverages(sites, &size_scaling), sites);
     let (mut bounds, earlier_bounds) = (coverage.to_values(), header.coverage.as_ref().map(Coverage::to_values));
@@ -254,7 +258,7 @@ pub fn pool_moments(sites: &[Normalizations]) -> Normalizations {
                 },
             )
         };
-        let (mean, scale) = (0..get_moments(&sites[0]).mean.len()).map(pool_column).unzip();
+        let (mean, scale) = (0..get_moments(&sites[0]).mean.len()).into_par_iter().map(pool_column).unzip();
         Normalization { mean, scale }
     };
     Normalizations { observation: pool_columns(|site| &site.observation), action: pool_columns(|site| &site.action) }
@@ -263,7 +267,7 @@ pub fn pool_moments(sites: &[Normalizations]) -> Normalizations {
 /// Returns the union of the sites' ranges, but at most half its width beyond what several sites confirm, so that one
 /// faulty sensor does not widen it.
 fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Coverage {
-    let site_bounds: Vec<Vec<f32>> = sites.iter().map(|site| site.coverage.to_values()).collect();
+    let site_bounds: Vec<Vec<f32>> = sites.par_iter().map(|site| site.coverage.to_values()).collect();
     let observation_count = site_bounds[0].len() / 2;
     let pool_bounds = |column: usize| {
         let [lows, highs] = [column, observation_count + column].map(|index| {
@@ -289,6 +293,6 @@ fn pool_coverages(sites: &[&LogStatistics], size_scaling: &SizeScaling) -> Cover
         let tolerance = 0.5 * (high - low).max(0.0);
         (min.max(low - tolerance), max.min(high + tolerance))
     };
-    let (lows, highs): (Vec<f32>, Vec<f32>) = (0..observation_count).map(pool_bounds).unzip();
+    let (lows, highs): (Vec<f32>, Vec<f32>) = (0..observation_count).into_par_iter().map(pool_bounds).unzip();
     Coverage::from_values(&[lows, highs].concat())
 }

@@ -163,7 +163,8 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
     // A relative policy counts from each site's own log, so no other site's revision concerns it.
     let roles = model.get_roles().filter(|_| !model.is_relative());
-    let basis = state.history.record_sites(states.round, ensemble.list_weighted_sites(), roles);
+    let record_sites = || state.history.record_sites(states.round, ensemble.list_weighted_sites(), roles);
+    let (basis, participations) = rayon::join(record_sites, || ensemble.measure_participations());
     // Updates recover only a part of the loss from wrong logs. An external check sees that loss, and refuses a restart.
     let must_restart = basis == PolicyBasis::Corrected && input.check.is_none();
 
@@ -231,13 +232,19 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
 
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
-    if !is_policy_kept {
-        fleet::update_statistics(&mut model, &usable_sites, size_scaling, |column, has_reader| {
-            is_input_kept(input, column, has_reader)
-        });
-    }
-    if !usable_constraints.is_empty() {
-        model.header.constraints = FleetConstraints::merge_sites(&usable_constraints, model.count_actions());
+    let update_statistics = || {
+        if !is_policy_kept {
+            fleet::update_statistics(&mut model, &usable_sites, size_scaling, |column, has_reader| {
+                is_input_kept(input, column, has_reader)
+            });
+        }
+    };
+    let merge_constraints = || {
+        (!usable_constraints.is_empty())
+            .then(|| FleetConstraints::merge_sites(&usable_constraints, states.parent.count_actions()))
+    };
+    if let ((), Some(constraints)) = rayon::join(update_statistics, merge_constraints) {
+        model.header.constraints = constraints;
     }
     if must_become_relative {
         initialization::start_at_origins(&mut model, generator);
@@ -248,7 +255,6 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let refusal_state = state.clone();
     state.run.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
     state.is_relative = model.is_relative();
-    let participations = ensemble.measure_participations();
     if !is_policy_kept {
         state.distribution =
             distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);

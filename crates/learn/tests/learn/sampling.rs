@@ -45,3 +45,17 @@ fn each_critic_of_a_sampled_fleet_changes_the_policy() {
     assert_eq!(merge_uploads(None), expected);
     assert!((0..40).all(|site| merge_uploads(Some(site)) != expected));
 }
+
+#[test]
+fn scoring_state_is_smaller_than_the_merge_state_and_gives_the_same_scores() {
+    let mut fleet = Fleet::new(&create_task(), &generate_logs(3, 1.0), create_sampled_settings());
+    fleet.run_rounds(3, |_, _| ());
+    let position = RoundPosition { index_in_run: 3, round_count: 8 };
+    let upload = fleet.learners[0].train_round(&fleet.model, position, &|| false).unwrap();
+    let states = fleet.create_states(3);
+    let scoring_state = states.create_scoring_state();
+    assert!(scoring_state.to_bytes().len() < fleet.state.to_bytes().len());
+    fleet.state = scoring_state;
+    let scores = [states, fleet.create_states(3)].map(|states| evaluate_upload(&upload, "site-0", &states).unwrap());
+    assert_eq!(scores[0], scores[1]);
+}
