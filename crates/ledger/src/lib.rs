@@ -31,7 +31,7 @@ mod tables;
 mod task_view;
 mod verification;
 
-pub use apply::apply_command;
+pub use apply::{apply_command, is_candidate_refused};
 pub use codec::{FORMAT_VERSION, decode_value, encode_value};
 pub use command::*;
 pub use export::export_ledger;

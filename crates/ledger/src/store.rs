@@ -69,6 +69,29 @@ pub trait Store: ReadStore {
     fn delete_key(&mut self, key: &[u8]) -> StoreResult<()>;
 }
 
+/// Lets a rule of `apply` that writes nothing run on a view.
+pub(crate) struct ReadOnlyStore<'a, View>(pub &'a View);
+
+impl<View: ReadStore> ReadStore for ReadOnlyStore<'_, View> {
+    fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.0.get_value(key)
+    }
+
+    fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
+        self.0.scan_range(start, end, order, limit)
+    }
+}
+
+impl<View: ReadStore> Store for ReadOnlyStore<'_, View> {
+    fn put_value(&mut self, key: &[u8], _: &[u8]) -> StoreResult<()> {
+        self.delete_key(key)
+    }
+
+    fn delete_key(&mut self, key: &[u8]) -> StoreResult<()> {
+        Err(StoreError::Backend(format!("a read-only view cannot change the key {key:?}")))
+    }
+}
+
 /// An in-memory store for tests, simulations and in-process experiments.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct MemoryStore(BTreeMap<Vec<u8>, Vec<u8>>);

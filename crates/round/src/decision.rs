@@ -163,10 +163,13 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
             },
         }
     });
+    let encode_states = || rayon::join(|| merge_state.to_bytes(), || refusal_state.to_bytes());
+    let ((state_bytes, refusal_bytes), used) = rayon::join(encode_states, || used.collect());
+    rayon::spawn(move || drop((merge_state, refusal_state)));
     Ok(Merged {
-        blobs: [model.to_bytes(), merge_state.to_bytes(), refusal_state.to_bytes()].map(Bytes::from),
+        blobs: [model.to_bytes(), state_bytes, refusal_bytes].map(Bytes::from),
         model,
-        used: used.collect(),
+        used,
         effect_signs,
         fleet,
         findings: MergeFindings { basis, correction_round },
@@ -209,7 +212,7 @@ impl Decision {
         self.merged.as_ref().ok()?.scores.as_ref()?.as_ref().err()
     }
 
-    /// `blobs` are the stored results of [`Self::list_blobs`], in the same order.
+    /// `blobs` are the stored results of [`Self::list_blobs`], in the same order. Only a refusal needs the last.
     pub fn into_command(self, blobs: &[Blob], now_ms: u64) -> Command {
         let Self { round, check_id, rejected, merged } = self;
         match merged {
@@ -219,7 +222,7 @@ impl Decision {
                 model: blobs[0].clone(),
                 is_trained: model.is_trained() && !model.is_constant(),
                 merge_state: Some(blobs[1].clone()),
-                refusal_state: Some(blobs[2].clone()),
+                refusal_state: blobs.get(2).cloned(),
                 check_id,
                 compared_scores: scores.iter().flatten().flat_map(|scores| scores.compared.clone()).collect(),
                 run_best_score: scores.iter().flatten().find_map(|scores| scores.run_best),

@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use futures::future::try_join_all;
 use pessimist_learn::{EvaluationStates, GlobalModel};
-use pessimist_ledger::{Command, Manifest, Queries, ScoredVersion, SealedRound, SiteStatus, Version};
+use pessimist_ledger::{
+    Command, Manifest, Queries, ScoredVersion, SealedRound, SiteStatus, Version, is_candidate_refused,
+};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_round::{RoundInput, is_policy_comparable, merge_round};
@@ -35,15 +37,15 @@ impl Driver {
         let start = coordinator.metrics.record_phase("scoring", start);
 
         self.set_phase(DriverPhase::Merging);
-        let round_scores = Arc::clone(&collector.round_scores);
-        let revoked_sites = self.list_revoked_sites(&sealed, &round_scores.evaluation_states)?;
+        let evaluation_states = Arc::clone(&collector.evaluation_states);
+        let revoked_sites = self.list_revoked_sites(&sealed, &evaluation_states)?;
         let (merge_check, parent) = (check.clone(), coordinator.get_version(sealed.round.base_version)?.manifest);
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
             use_check(&merge_check, |check| {
                 let input = RoundInput {
                     sealed: &sealed,
-                    evaluation_states: &round_scores.evaluation_states,
+                    evaluation_states: &evaluation_states,
                     uploads,
                     models: &models,
                     check,
@@ -59,12 +61,14 @@ impl Driver {
         });
         // The blobs are stored during the check. Those that the ledger does not keep are never served, and are swept.
         let store_blobs = async {
-            let files = blob_receiver.await.unwrap_or_default();
+            let mut files = blob_receiver.await.unwrap_or_default();
+            let refusal_state = files.pop();
             self.set_phase(DriverPhase::Checking);
             let start = coordinator.metrics.record_phase("merging", start);
-            (start, try_join_all(files.into_iter().map(|bytes| coordinator.replicator.store_version_blob(bytes))).await)
+            let blobs = try_join_all(files.into_iter().map(|bytes| coordinator.replicator.store_version_blob(bytes)));
+            (start, blobs.await, refusal_state)
         };
-        let (decision, (start, blobs)) = tokio::join!(decide_round, store_blobs);
+        let (decision, (start, blobs, refusal_state)) = tokio::join!(decide_round, store_blobs);
         let (mut decision, blobs) = (decision?, blobs?);
         if let Some(cause) = decision.get_check_error().filter(|_| !check.is_fleet()) {
             self.try_leadership_transfer(
@@ -82,9 +86,16 @@ impl Driver {
         if let Some(scores) = decision.get_compared_scores().filter(|_| check.is_command()) {
             *scores = self.confirm_compared_scores(run, scores).await?;
         }
+        let mut command = decision.into_command(&blobs, get_now_ms());
+        // Few rounds are refused, and this state is as large as the other.
+        if let (Command::SubmitCandidate(submission), Some(bytes)) = (&mut command, refusal_state)
+            && coordinator.read_ledger(|ledger| is_candidate_refused(ledger, submission))?
+        {
+            submission.refusal_state = Some(coordinator.replicator.store_version_blob(bytes).await?);
+        }
         coordinator.metrics.record_phase("checking", start);
         self.set_phase(DriverPhase::Publishing);
-        Ok(decision.into_command(&blobs, get_now_ms()))
+        Ok(command)
     }
 
     /// Replaces this node's `scores` by a majority's. A version without one is omitted, so that the next round scores it

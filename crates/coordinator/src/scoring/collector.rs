@@ -2,17 +2,19 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, Shared, join_all};
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, OptionFuture, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use pessimist_learn::EvaluationStates;
 use pessimist_ledger::{NodeRole, Queries, Rejection, Round};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::ScoredUpload;
 use pessimist_types::{Hash, Receipt, RejectionReason};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{RoundScores, Scorer, get_software_version};
@@ -26,6 +28,11 @@ use crate::run_context::RunInputs;
 
 /// How long a node that answers pings may take to score an upload before another holder is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(20);
+/// That time for a large fleet's small upload, from when the driver waits for the scores. They take milliseconds to
+/// compute, so a longer wait is for a slow node or link.
+const AWAITED_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// The number of active sites from which a fleet is large. Its merge state then has over 400 kB.
+const MIN_LARGE_SITE_COUNT: u32 = 1000;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long the driver waits for scores before it plans again, so that a run can end at its finish-by time. The scoring
 /// continues meanwhile.
@@ -43,7 +50,8 @@ type Outcome = Result<Arc<ScoredUpload>, Rejection>;
 
 /// Gathers the scores for one round. Dropping it cancels the outstanding requests.
 pub struct ScoreCollector {
-    pub round_scores: Arc<RoundScores>,
+    /// These have the whole merge state.
+    pub evaluation_states: Arc<EvaluationStates>,
     tasks: Mutex<HashMap<Hash, Shared<BoxFuture<'static, Outcome>>>>,
     collection: Arc<Collection>,
 }
@@ -54,8 +62,8 @@ struct Collection {
     key: EvaluationKey,
     round_scores: Arc<RoundScores>,
     batcher: Batcher<Arc<Peer>, ScoreRequest, ScoreOutcome>,
-    /// Until the driver waits for the scores, no upload is given up.
-    is_awaited: AtomicBool,
+    /// Cancelled when the driver waits for the scores. Until then, no upload is given up.
+    early_phase: CancellationToken,
     last_error: Mutex<Option<Error>>,
 }
 
@@ -85,7 +93,7 @@ impl ScoreCollector {
             merge_state_hash = None;
         }
         let (context, reference) = load_inputs.await?;
-        let key = EvaluationKey {
+        let mut key = EvaluationKey {
             task: replicator.ledger.task,
             run: round.run,
             round: round.round,
@@ -95,12 +103,23 @@ impl ScoreCollector {
             reference_digest: reference.digest,
             software_version: get_software_version(),
         };
-        let round_scores = scorer.get_round_scores(&key, std::future::ready(Ok((context, reference)))).await?;
-        let (batcher, (is_awaited, last_error)) =
+        let evaluation_states = scorer.build_evaluation_states(&key, (context.clone(), reference)).await?;
+        // Scoring needs none of the sites' records, which would reach each node long after the first uploads. The sweep
+        // keeps this file until a later round opens.
+        if round.active_site_count >= MIN_LARGE_SITE_COUNT {
+            let bytes = Bytes::from(evaluation_states.create_scoring_state().to_bytes());
+            let hash = Hash::digest_bytes(&bytes);
+            match replicator.blobs.write_blob(BlobKey::for_version(hash), bytes).await {
+                Ok(()) => key.merge_state_hash = Some(hash),
+                Err(error) => tracing::warn!(%error, "cannot store the scoring state, so nodes fetch the merge state"),
+            }
+        }
+        let create_scores = async { Ok::<_, Error>(RoundScores::new(evaluation_states.clone(), context)) };
+        let round_scores = scorer.current_round.get_or_load(key.clone(), create_scores).await?;
+        let (batcher, (early_phase, last_error)) =
             (Batcher::new(MAX_BATCH_UPLOAD_COUNT, LONG_PAUSE), Default::default());
-        let collection =
-            Collection { scorer, key, round_scores: round_scores.clone(), batcher, is_awaited, last_error };
-        Ok(Self { round_scores, tasks: Mutex::default(), collection: Arc::new(collection) })
+        let collection = Collection { scorer, key, round_scores, batcher, early_phase, last_error };
+        Ok(Self { evaluation_states, tasks: Mutex::default(), collection: Arc::new(collection) })
     }
 
     /// Starts scoring `receipt`, unless that has begun.
@@ -136,7 +155,7 @@ impl ScoreCollector {
     }
 
     async fn wait_for_outcomes<T>(&self, outcomes: impl Future<Output = T>) -> Result<T> {
-        self.collection.is_awaited.store(true, Ordering::Relaxed);
+        self.collection.early_phase.cancel();
         // Tokio's budget would make all but 128 of the finished tasks pending again in each pass, which is quadratic.
         tokio::time::timeout(STEP_TIMEOUT, tokio::task::coop::unconstrained(outcomes)).await.map_err(|_| {
             let summary = format!("round {} still waits for the scores of an upload", self.collection.key.round);
@@ -153,7 +172,7 @@ async fn obtain_scores(collection: Arc<Collection>, request: ScoreRequest) -> Ou
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
-        if error.get_code() == ErrorCode::NotFound && collection.is_awaited.load(Ordering::Relaxed) {
+        if error.get_code() == ErrorCode::NotFound && collection.early_phase.is_cancelled() {
             tracing::error!(hash = %request.upload.hash, %error, "an acknowledged upload is lost");
             return Err(Rejection { reason: RejectionReason::BytesLost, detail: Some(error.to_string()) });
         }
@@ -199,7 +218,11 @@ async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Re
     // Every upload has copies on replicas, but workers exist to take the scoring off the replicas.
     let is_worker = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Worker);
     let mut ranked_peers = replicator.peers.rank_peers(&nodes, hash, &holders);
-    ranked_peers.sort_by_cached_key(|peer| (peer.health.get_sort_key(), !is_worker(peer)));
+    // A busy node's remaining slots are left to the uploads that no idle node holds.
+    let count_permits = |peer: &Arc<Peer>| peer.get_scoring_slots(key.task).available_permits();
+    let max_permit_count = ranked_peers.iter().map(count_permits).max().unwrap_or(0);
+    let is_busy = |peer: &Arc<Peer>| 2 * count_permits(peer) < max_permit_count;
+    ranked_peers.sort_by_cached_key(|peer| (peer.health.get_sort_key(), !is_worker(peer), is_small && is_busy(peer)));
     let is_holder = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id));
     // The choice is made when a slot is free, not on arrival, so faster nodes take more and all finish together.
     let candidates = ranked_peers.iter().enumerate().filter(|(_, peer)| is_holder(peer) && peer.health.is_reachable());
@@ -241,7 +264,18 @@ async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Re
             }
         })
     });
-    let result = collect_successes(attempts.collect(), 1, HEDGE_DELAY).await;
+    let attempts: Vec<_> = attempts.collect();
+    let hedge = attempts.get(1).filter(|_| is_small && key.active_site_count >= MIN_LARGE_SITE_COUNT);
+    let hedge = hedge.map(|&(_, attempt)| async move {
+        collection.early_phase.cancelled().await;
+        tokio::time::sleep(AWAITED_HEDGE_DELAY).await;
+        attempt().await
+    });
+    // Unlike an overdue attempt, this hedge gives the first node no penalty, which would also move the copies.
+    let result = tokio::select! {
+        result = collect_successes(attempts, 1, HEDGE_DELAY) => result,
+        Some(Ok(outcome)) = Box::pin(OptionFuture::from(hedge)) => return Ok(outcome),
+    };
     result.map(|mut outcomes| outcomes.remove(0)).map_err(|causes| {
         let not_found = causes.iter().find(|cause| cause.get_code() == ErrorCode::NotFound).cloned();
         not_found.unwrap_or_else(|| Error::from_causes(ErrorCode::Unavailable, "no node can score the upload", &causes))

@@ -54,9 +54,15 @@ pub struct Scorer {
 
 /// A round's evaluation states and this node's results, which a new leader gets without recomputation.
 pub struct RoundScores {
-    pub evaluation_states: EvaluationStates,
+    evaluation_states: Arc<EvaluationStates>,
     context: Arc<RunContext>,
     outcomes: Mutex<HashMap<Hash, Arc<OnceCell<ScoreOutcome>>>>,
+}
+
+impl RoundScores {
+    fn new(evaluation_states: Arc<EvaluationStates>, context: Arc<RunContext>) -> Arc<Self> {
+        Arc::new(Self { evaluation_states, context, outcomes: Mutex::default() })
+    }
 }
 
 fn get_software_version() -> String {
@@ -91,15 +97,19 @@ impl Scorer {
         key: &EvaluationKey,
         load_inputs: impl Future<Output = Result<RunInputs>>,
     ) -> Result<Arc<RoundScores>> {
-        self.current_round.get_or_load(key.clone(), self.build_evaluation_states(key, load_inputs)).await
+        let build_states = async {
+            let inputs = load_inputs.await?;
+            let context = inputs.0.clone();
+            Ok(RoundScores::new(self.build_evaluation_states(key, inputs).await?, context))
+        };
+        self.current_round.get_or_load(key.clone(), build_states).await
     }
 
     async fn build_evaluation_states(
         &self,
         key: &EvaluationKey,
-        load_inputs: impl Future<Output = Result<RunInputs>>,
-    ) -> Result<Arc<RoundScores>> {
-        let (context, reference) = load_inputs.await?;
+        (context, reference): RunInputs,
+    ) -> Result<Arc<EvaluationStates>> {
         if (reference.digest, &get_software_version()) != (key.reference_digest, &key.software_version) {
             let message = "its software version, or its import of the reference log, differs from the leader's";
             return Err(Error::new(ErrorCode::Conflict, message));
@@ -116,7 +126,7 @@ impl Scorer {
             let evaluation_states =
                 EvaluationStates::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)?
                     .with_active_site_count(active_site_count);
-            Ok(Arc::new(RoundScores { evaluation_states, context, outcomes: Mutex::default() }))
+            Ok(Arc::new(evaluation_states))
         };
         run_blocking(move || build_evaluation_states().map_err(Error::from_invalid_input)).await
     }

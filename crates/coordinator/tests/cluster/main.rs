@@ -6,6 +6,7 @@ mod changed_tasks;
 mod confirmed_scores;
 mod harness;
 mod impaired_leaders;
+mod large_fleets;
 mod links;
 mod patches;
 mod reference_commands;

@@ -2,52 +2,53 @@
 
 use super::rounds::Refusal;
 use super::versions::sanitize_evidence;
-use super::{Ledger, Outcome, require, truncate_detail};
+use super::{Failure, Ledger, Outcome, require, truncate_detail};
 use crate::queries::get_existing_version;
 use crate::rules::{MIN_STEP_SCALE, is_within_tolerance};
+use crate::store::ReadOnlyStore;
 use crate::tables::{RUNS, SEALED, SITES};
 use crate::{
-    Baselines, BlobKind, CommandError, Publication, Queries, RefusalReason, Response, RoundStatus, Run, ScoredVersion,
-    Submission, UsedUpload, check_gate, is_fleet_check, update_step_scale,
+    Baselines, BlobKind, CommandError, Publication, Queries, ReadStore, RefusalReason, Response, RoundStatus, Run,
+    ScoredVersion, Store, StoreResult, Submission, TaskId, TaskView, UsedUpload, check_gate, is_fleet_check,
+    update_step_scale,
 };
 
 /// The most by which a minority of false evaluators can raise a fleet score. A version with a smaller lead over the
 /// best version does not replace it.
 const MAX_MINORITY_SHIFT: f64 = 0.01;
 
+/// Tells whether the gate would refuse `submission` now. Only then does the ledger use its `refusal_state`.
+pub fn is_candidate_refused(store: &impl ReadStore, submission: &Submission) -> StoreResult<bool> {
+    let mut view = TaskView { store: &mut ReadOnlyStore(store) as &mut dyn Store, task: TaskId::FIRST };
+    let mut ledger = Ledger { store: &mut view, state: store.get_state()?, visited_tasks: Default::default() };
+    let reason = ledger.load_round(submission.round).and_then(|round| {
+        let (mut run, mut baselines) = ledger.load_gate(&round, submission.parent_hash, &submission.check_id)?;
+        ledger.apply_gate(submission, &mut run, &mut baselines)
+    });
+    match reason {
+        Err(Failure::Store(error)) => Err(error),
+        reason => Ok(matches!(reason, Ok(Some(_)))),
+    }
+}
+
 impl Ledger<'_> {
     pub(super) fn submit_candidate(&mut self, submission: Submission) -> Outcome<Response> {
-        let Submission { parent_hash, model, merge_state, refusal_state, check_id, used, rejected, now_ms, .. } =
-            submission;
         let round = self.load_round(submission.round)?;
         if round.status == RoundStatus::Refused {
             return Ok(Response::Round(round));
         }
-        if let Some(existing) = self.find_published_version(&round, &model)? {
+        if let Some(existing) = self.find_published_version(&round, &submission.model)? {
             return Ok(Response::Version(existing));
         }
-        let (mut run, mut baselines) = self.load_gate(&round, parent_hash, &check_id)?;
-        for UsedUpload { site, .. } in &used {
+        let (mut run, mut baselines) = self.load_gate(&round, submission.parent_hash, &submission.check_id)?;
+        for UsedUpload { site, .. } in &submission.used {
             require!(SEALED.get_record(self.store, site)?.is_some(), Outdated, "site {site} has no sealed upload");
         }
         let earlier_scores = run.best.zip(run.released_baseline);
-        if submission.score.is_ok() {
-            self.update_scores(&mut run, &mut baselines, &submission.compared_scores)?;
-            if let (Some(best), Some(score)) =
-                (&mut run.best, submission.run_best_score.filter(|score| score.is_finite()))
-            {
-                best.score = score;
-            }
-        }
-
-        if let Some(own_score) = submission.unpaired_previous_score.filter(|_| self.has_version_5_rules()) {
-            baselines.previous_score = baselines.previous_score.max(own_score);
-        }
-
+        let reason = self.apply_gate(&submission, &mut run, &mut baselines)?;
+        let Submission { parent_hash, model, merge_state, refusal_state, check_id, used, rejected, now_ms, .. } =
+            submission;
         let score = *submission.score.as_ref().unwrap_or(&f64::NAN);
-        let reason = self
-            .find_refusal_reason(&run, score, &baselines)?
-            .or_else(|| check_unpaired_score(&mut run, &mut baselines, score, submission.unpaired_previous_score?));
         if is_fleet_check(&check_id) && self.has_version_3_rules() {
             match find_best_loss(&run, score).filter(|_| reason.is_none() && submission.is_trained) {
                 // With `run.best` cleared, `save_publication` makes the candidate the run's best version.
@@ -94,6 +95,33 @@ impl Ledger<'_> {
         self.save_judgements(submission.round, &used, submission.effect_signs.as_deref())?;
         self.save_diagnostics(used, true)?;
         Ok(Response::Round(round))
+    }
+
+    /// Updates the scores in `run` and `baselines`, and returns why the candidate is refused. It writes no row.
+    fn apply_gate(
+        &mut self,
+        submission: &Submission,
+        run: &mut Run,
+        baselines: &mut Baselines,
+    ) -> Outcome<Option<RefusalReason>> {
+        if submission.score.is_ok() {
+            self.update_scores(run, baselines, &submission.compared_scores)?;
+            if let (Some(best), Some(score)) =
+                (&mut run.best, submission.run_best_score.filter(|score| score.is_finite()))
+            {
+                best.score = score;
+            }
+        }
+
+        if let Some(own_score) = submission.unpaired_previous_score.filter(|_| self.has_version_5_rules()) {
+            baselines.previous_score = baselines.previous_score.max(own_score);
+        }
+
+        let score = *submission.score.as_ref().unwrap_or(&f64::NAN);
+        let reason = self
+            .find_refusal_reason(run, score, baselines)?
+            .or_else(|| check_unpaired_score(run, baselines, score, submission.unpaired_previous_score?));
+        Ok(reason)
     }
 
     /// Applies [`check_gate`] under the rules of the cluster's version.

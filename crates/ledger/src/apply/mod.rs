@@ -31,6 +31,7 @@ mod webhook;
 
 use std::collections::BTreeSet;
 
+pub use self::candidates::is_candidate_refused;
 use self::chain::RecordingStore;
 use crate::{
     Command, CommandError, FORMAT_VERSION, HoldReason, LedgerState, Queries, ReceivedUpload, RecoveryCommand, Response,

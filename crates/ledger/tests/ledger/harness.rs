@@ -92,7 +92,16 @@ impl<S: Store> Harness<S> {
     }
 
     pub fn apply_command(&mut self, command: Command) -> Result<Response, CommandError> {
+        let prediction = match &command {
+            Command::SubmitCandidate(submission) if self.get_state().active_round == Some(submission.round) => {
+                Some(is_candidate_refused(&self.store, submission).unwrap())
+            }
+            _ => None,
+        };
         let response = (self.apply)(&mut self.store, command).unwrap();
+        if let (Some(is_refused), Response::Round(_) | Response::Version(_)) = (prediction, &response) {
+            assert_eq!(is_refused, matches!(response, Response::Round(_)), "{response:?}");
+        }
         decode_value::<Response>(&encode_value(&response)).unwrap().into_result()
     }
 
