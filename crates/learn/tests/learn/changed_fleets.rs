@@ -70,13 +70,16 @@ fn file_without_a_context_stays_while_a_quarter_of_the_sites_is_absent() {
     let mut fleet =
         Fleet::new(&contexts::create_task(), &contexts::generate_logs(contexts::DESIGNS), create_settings());
     fleet.run_rounds(4, |_, _| ());
-    let is_file_kept = |absent_sites: &[usize]| {
+    let measure_change = |absent_sites: &[usize]| {
         let earlier = fleet.model.get_policy();
         assert!(!run_without_sites(&mut fleet, 2, absent_sites), "the merge keeps the whole policy");
-        [[0.4, 3.0], [0.8, 10.0]].iter().all(|observation| {
-            (compute_action(&fleet.model.get_policy(), observation) - compute_action(&earlier, observation)).abs()
-                < 1e-3
-        })
+        let later = fleet.model.get_policy();
+        let observations = [[0.4, 3.0], [0.6, 6.0], [0.8, 10.0]];
+        let changes =
+            observations.map(|state| (compute_action(&later, &state) - compute_action(&earlier, &state)).abs());
+        changes.into_iter().fold(0.0, f32::max)
     };
-    assert_eq!([&[0, 7][..], &[7], &[]].map(is_file_kept), [true, false, false]);
+    // A kept network is rounded again in the new run's coordinates.
+    let changes = [&[0, 7][..], &[7], &[]].map(measure_change);
+    assert_eq!(changes.map(|change| change < 0.1), [true, false, false], "changes {changes:?}");
 }
