@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use mimalloc::MiMalloc;
-
+use crate::block_cache::CachedMiMalloc;
 use crate::ledger_reader::wait_for_change;
 use crate::state::Coordinator;
 
@@ -21,6 +20,7 @@ static IS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);
 ///
 /// Requests free their small blocks on other threads, which made glibc take a fifth of a busy node's CPU time. Other
 /// commands stay with glibc, since mimalloc reserves 1 GiB of address space and an import may run under `ulimit -v`.
+/// mimalloc asks for huge pages, since each request visits the state of another connection, and would miss the TLB.
 /// See journal/decisions/cluster/request-cost.md.
 pub struct SplitAllocator;
 
@@ -38,13 +38,13 @@ fn is_from_mimalloc(block: *mut u8, layout: Layout) -> bool {
 unsafe impl GlobalAlloc for SplitAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller's contract is the same.
-        unsafe { if uses_mimalloc(layout.size()) { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+        unsafe { if uses_mimalloc(layout.size()) { CachedMiMalloc.alloc(layout) } else { System.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller's contract is the same.
         unsafe {
-            if uses_mimalloc(layout.size()) { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) }
+            if uses_mimalloc(layout.size()) { CachedMiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) }
         }
     }
 
@@ -52,7 +52,7 @@ unsafe impl GlobalAlloc for SplitAllocator {
         // SAFETY: The caller's contract is the same.
         unsafe {
             if is_from_mimalloc(block, layout) {
-                MiMalloc.dealloc(block, layout)
+                CachedMiMalloc.dealloc(block, layout)
             } else {
                 System.dealloc(block, layout)
             }
@@ -63,7 +63,7 @@ unsafe impl GlobalAlloc for SplitAllocator {
         // SAFETY: The caller guarantees that `new_size` is valid for the alignment, and the two blocks are distinct.
         unsafe {
             match (is_from_mimalloc(block, layout), uses_mimalloc(new_size)) {
-                (true, true) => MiMalloc.realloc(block, layout, new_size),
+                (true, true) => CachedMiMalloc.realloc(block, layout, new_size),
                 (false, false) => System.realloc(block, layout, new_size),
                 _ => {
                     let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));

@@ -18,6 +18,7 @@ mod api;
 mod backup;
 mod batcher;
 mod blob;
+mod block_cache;
 mod cache;
 mod config;
 mod driver;
