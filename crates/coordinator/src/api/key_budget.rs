@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::Method;
-use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -128,10 +127,14 @@ fn limit_body(body: Body, large_bodies: Arc<Semaphore>, admission: Arc<BodyAdmis
     }))
 }
 
-pub async fn enforce_budget(State(budgets): State<KeyBudgets>, request: Request, next: Next) -> Result<Response> {
+pub async fn enforce_budget<F: Future<Output = Response>>(
+    budgets: &KeyBudgets,
+    request: Request,
+    serve_request: impl FnOnce(Request) -> F,
+) -> Result<Response> {
     let (parts, mut body) = request.into_parts();
     let Some(budget) = budgets.get_budget(&get_certificate(&parts)) else {
-        return Ok(next.run(Request::from_parts(parts, body)).await);
+        return Ok(serve_request(Request::from_parts(parts, body)).await);
     };
     let Ok(request_permit) = budget.requests.clone().try_acquire_owned() else {
         discard_body(body);
@@ -144,7 +147,7 @@ pub async fn enforce_budget(State(budgets): State<KeyBudgets>, request: Request,
     if !(body.is_end_stream() || is_upload && is_site) {
         body = limit_body(body, budget.large_bodies.clone(), admission.clone());
     }
-    let response = CURRENT_BUDGET.scope(budget.clone(), next.run(Request::from_parts(parts, body))).await;
+    let response = CURRENT_BUDGET.scope(budget.clone(), serve_request(Request::from_parts(parts, body))).await;
     if admission.is_refused.load(Ordering::Relaxed) {
         let subject = format!("bodies of over {MAX_SMALL_BODY_BYTES} bytes in progress");
         return Err(create_busy_error(budget.limits.large_body_count, &subject));

@@ -6,18 +6,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use pessimist_protocol::compression::{CONTENT_CODING, MAX_REPLY_BYTES, compress_reply};
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::{AVOID_HEADER, ErrorCode};
 
-use super::CoordinatorState;
 use super::access::{check_revocation, get_certificate};
 use super::administrator_requests::buffer_body;
 use crate::error::Error;
@@ -28,13 +29,13 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most bytes of an unused request body that `DrainingBody` reads.
 const MAX_DRAIN_BYTES: usize = 64 << 20;
 
-pub async fn handle_request(State(coordinator): CoordinatorState, request: Request, next: Next) -> Response {
+pub async fn handle_request(coordinator: &Coordinator, request: Request, router: Router) -> Response {
     let (mut parts, mut body) = request.into_parts();
     let has_body_failed = Arc::new(AtomicBool::new(false));
     if !body.is_end_stream() {
         body = wrap_body(body, has_body_failed.clone());
     }
-    if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
+    if let Some(refusal) = find_certificate_refusal(&parts, coordinator) {
         return refusal;
     }
     let route = (parts.method.clone(), parts.uri.clone());
@@ -46,12 +47,12 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
             Err(rejection) => return convert_plain_error(rejection.into_response(), &route, &has_body_failed).await,
         };
         // A body can take any time to arrive.
-        if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
+        if let Some(refusal) = find_certificate_refusal(&parts, coordinator) {
             return refusal;
         }
     }
     let accepts_compression = parts.headers.get(header::ACCEPT_ENCODING).is_some_and(|value| value == CONTENT_CODING);
-    let mut response = next.run(Request::from_parts(parts, body)).await;
+    let Ok(mut response) = TowerToHyperService::new(router).call(Request::from_parts(parts, body)).await;
     if accepts_compression {
         response = compress_response(response).await.into_response();
     }

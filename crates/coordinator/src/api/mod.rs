@@ -86,16 +86,12 @@ pub struct ApiRouter {
 
 pub fn create_router(coordinator: Arc<Coordinator>) -> ApiRouter {
     let budgets = key_budget::KeyBudgets::default();
-    let router = task_routing::route_by_task(coordinator.clone(), create_task_router)
-        .layer(axum::middleware::from_fn_with_state(budgets.clone(), key_budget::enforce_budget));
+    let router = task_routing::route_by_task(coordinator.clone(), budgets.clone(), create_task_router);
     ApiRouter { router, coordinator, budgets }
 }
 
 fn create_task_router(coordinator: Arc<Coordinator>) -> Router {
-    Router::from(create_public_routes())
-        .merge(internal::create_routes())
-        .layer(axum::middleware::from_fn_with_state(coordinator.clone(), middleware::handle_request))
-        .with_state(coordinator)
+    Router::from(create_public_routes()).merge(internal::create_routes()).with_state(coordinator)
 }
 
 fn clamp_page_size(limit: Option<usize>) -> usize {

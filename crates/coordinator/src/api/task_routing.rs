@@ -10,8 +10,6 @@ use axum::Router;
 use axum::extract::{Query, Request, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use hyper::service::Service;
-use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use pessimist_ledger::{Queries, TaskId, TaskQueries};
 use pessimist_protocol::pki::Role;
@@ -19,7 +17,8 @@ use pessimist_protocol::wire::{ErrorCode, TaskQuery};
 use pessimist_types::SiteId;
 
 use super::access::get_certificate;
-use super::middleware::{discard_body, find_certificate_refusal};
+use super::key_budget::{KeyBudgets, enforce_budget};
+use super::middleware::{discard_body, find_certificate_refusal, handle_request};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -45,19 +44,30 @@ pub(super) fn is_cluster_path(path: &str) -> bool {
 
 struct TaskRouters {
     first: Arc<Coordinator>,
+    budgets: KeyBudgets,
     create_router: fn(Arc<Coordinator>) -> Router,
     routers: Mutex<HashMap<TaskId, Router>>,
 }
 
-pub(super) fn route_by_task(first: Arc<Coordinator>, create_router: fn(Arc<Coordinator>) -> Router) -> Router {
-    Router::new().fallback(forward_request).with_state(Arc::new(TaskRouters {
+pub(super) fn route_by_task(
+    first: Arc<Coordinator>,
+    budgets: KeyBudgets,
+    create_router: fn(Arc<Coordinator>) -> Router,
+) -> Router {
+    Router::new().fallback(serve_request).with_state(Arc::new(TaskRouters {
         first,
+        budgets,
         create_router,
         routers: Mutex::default(),
     }))
 }
 
-async fn forward_request(State(tasks): State<Arc<TaskRouters>>, request: Request) -> Response {
+/// The middleware is called directly, since each of axum's layers would clone and box the rest for every request.
+async fn serve_request(State(tasks): State<Arc<TaskRouters>>, request: Request) -> Result<Response> {
+    enforce_budget(&tasks.budgets, request, |request| forward_request(&tasks, request)).await
+}
+
+async fn forward_request(tasks: &TaskRouters, request: Request) -> Response {
     let (parts, body) = request.into_parts();
     let task = match select_task(&tasks.first, &parts).await {
         Ok(task) => task,
@@ -68,8 +78,7 @@ async fn forward_request(State(tasks): State<Arc<TaskRouters>>, request: Request
     };
     let create_router = || (tasks.create_router)(tasks.first.select_task(task));
     let router = tasks.routers.lock().entry(task).or_insert_with(create_router).clone();
-    let Ok(response) = TowerToHyperService::new(router).call(Request::from_parts(parts, body)).await;
-    response
+    handle_request(&tasks.first, Request::from_parts(parts, body), router).await
 }
 
 async fn select_task(first: &Coordinator, parts: &Parts) -> Result<TaskId> {
@@ -80,7 +89,7 @@ async fn select_task(first: &Coordinator, parts: &Parts) -> Result<TaskId> {
         Role::Operator | Role::Viewer => {
             let Query(TaskQuery { task }) = Query::try_from_uri(&parts.uri).map_err(Error::from_invalid_input)?;
             match (task, path.strip_prefix("/v1/sites/").and_then(|rest| rest.split_once('/'))) {
-                (Some(name), _) => find_named_task(first, &name).await,
+                (Some(name), _) => Box::pin(find_named_task(first, &name)).await,
                 (None, Some((site, _))) => {
                     find_site_task(first, &percent_encoding::percent_decode_str(site).decode_utf8_lossy()).await
                 }
@@ -103,7 +112,7 @@ async fn find_site_task(first: &Coordinator, name: &str) -> Result<TaskId> {
     if let Ok((task, true)) = read_task() {
         return Ok(task);
     }
-    first.wait_for_read_barrier().await?;
+    Box::pin(first.wait_for_read_barrier()).await?;
     Ok(read_task()?.0)
 }
 

@@ -69,17 +69,20 @@ impl Coordinator {
     }
 
     /// Returns the pending uploads whose ledger entries name this node as a holder.
-    fn list_held_uploads(&self) -> Result<Vec<BlobKey>> {
-        let node_id = self.get_node_id()?;
-        self.read_ledger(|ledger| {
-            let mut keys = Vec::new();
-            for receipt in ledger.list_pending_uploads()? {
-                if ledger.get_blob(receipt.hash)?.is_some_and(|blob| blob.holders.contains(&node_id)) {
-                    keys.push(BlobKey::for_upload(self.task, receipt.round, receipt.hash));
+    async fn list_held_uploads(self: &Arc<Self>) -> Result<Vec<BlobKey>> {
+        let (coordinator, node_id) = (self.clone(), self.get_node_id()?);
+        run_blocking(move || {
+            coordinator.read_ledger(|ledger| {
+                let mut keys = Vec::new();
+                for receipt in ledger.list_pending_uploads()? {
+                    if ledger.get_blob(receipt.hash)?.is_some_and(|blob| blob.holders.contains(&node_id)) {
+                        keys.push(BlobKey::for_upload(ledger.task, receipt.round, receipt.hash));
+                    }
                 }
-            }
-            Ok(keys)
+                Ok(keys)
+            })
         })
+        .await
     }
 
     /// Gives each of `receipts` f+1 verified copies on the voters and shards among `nodes`, and records the holders.
@@ -148,7 +151,7 @@ pub async fn scrub_periodically(coordinator: Arc<Coordinator>) {
             coordinator.wait_for_read_barrier().await?;
             let mut missing = Vec::new();
             for task in coordinator.list_tasks()? {
-                missing.extend(task.repair_blobs(task.list_held_uploads()?).await?);
+                missing.extend(task.repair_blobs(task.list_held_uploads().await?).await?);
             }
             if !coordinator.is_worker() {
                 missing.extend(coordinator.scrub_version_blobs().await?);
@@ -191,7 +194,7 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
             if std::mem::replace(&mut checked_epoch, epoch) != Some(state.epoch) {
                 next_version = 0;
             }
-            let mut keys = coordinator.list_held_uploads()?;
+            let mut keys = coordinator.list_held_uploads().await?;
             let mut unreadable_keys = Vec::new();
             let served_models = std::mem::take(&mut *coordinator.served_models.lock());
             if !coordinator.is_worker() {
@@ -240,8 +243,9 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
     loop {
         tokio::time::sleep(REPAIR_INTERVAL).await;
         let is_leader = coordinator.consensus.watch_status().borrow().is_leader();
-        let (mut receipts, nodes) =
-            if is_leader { find_exposed_uploads(&coordinator).unwrap_or_default() } else { Default::default() };
+        let reader = coordinator.clone();
+        let scan = run_blocking(move || find_exposed_uploads(&reader));
+        let (mut receipts, nodes) = if is_leader { scan.await.unwrap_or_default() } else { Default::default() };
         let hashes = receipts.iter().map(|receipt| receipt.hash).collect();
         receipts.retain(|receipt| previous_hashes.contains(&receipt.hash));
         previous_hashes = hashes;
