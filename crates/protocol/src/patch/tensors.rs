@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use half::f16;
+use half::slice::HalfFloatSliceExt;
 use serde::{Deserialize, Serialize};
 
 use super::{FrameReader, FrameWriter, MAX_FILE_BYTES, Word, create_malformed_error, split_file};
@@ -47,39 +48,67 @@ impl ValueType {
         }
     }
 
-    fn decode_values(self, bytes: &[u8]) -> Vec<f32> {
+    /// Converts whole slices, here and in `append_values`, because only those use the processor's vector instructions.
+    fn decode_values<'a>(self, block: &[u8], buffer: &'a mut [f32; BLOCK_LENGTH]) -> &'a [f32] {
+        let values = &mut buffer[..block.len() / self.get_size_bytes()];
         match self {
-            Self::F16 => bytes.as_chunks().0.iter().map(|&bytes| f16::from_le_bytes(bytes).to_f32()).collect(),
-            Self::F32 => bytes.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes)).collect(),
+            Self::F16 => {
+                let halves = &mut [f16::ZERO; BLOCK_LENGTH][..values.len()];
+                halves.iter_mut().zip(block.as_chunks().0).for_each(|(half, &bytes)| *half = f16::from_le_bytes(bytes));
+                halves.convert_to_f32_slice(values);
+            }
+            Self::F32 => {
+                values
+                    .iter_mut()
+                    .zip(block.as_chunks().0)
+                    .for_each(|(value, &bytes)| *value = f32::from_le_bytes(bytes));
+            }
+        }
+        values
+    }
+
+    fn append_values(self, bytes: &mut Vec<u8>, values: &[f32]) {
+        match self {
+            Self::F16 => {
+                let halves = &mut [f16::ZERO; BLOCK_LENGTH][..values.len()];
+                halves.convert_from_f32_slice(values);
+                bytes.extend(halves.iter().flat_map(|half| half.to_le_bytes()));
+            }
+            Self::F32 => bytes.extend(values.iter().flat_map(|value| value.to_le_bytes())),
         }
     }
 
     /// Appends the words of `block`. It rounds values that are no multiples of `2^exponent`, as a base's may be.
     fn append_words(self, words: &mut Vec<Word>, block: &[u8], exponent: Option<i8>) {
         let Some(step) = exponent.map(compute_step) else { return words.extend_from_slice(block.as_chunks().0) };
-        words.extend(self.decode_values(block).into_iter().map(|value| ((value / step).round() as i16).to_le_bytes()));
+        words.extend(self.decode_values(block, &mut [0.0; _]).iter().map(|value| round_to_word(value / step)));
     }
 
     /// Inverts [`Self::append_words`].
     fn append_block(self, bytes: &mut Vec<u8>, words: &[Word], exponent: Option<i8>) {
         let Some(step) = exponent.map(compute_step) else { return bytes.extend_from_slice(words.as_flattened()) };
-        let values = words.iter().map(|&word| f32::from(i16::from_le_bytes(word)) * step);
-        match self {
-            Self::F16 => bytes.extend(values.flat_map(|value| f16::from_f32(value).to_le_bytes())),
-            Self::F32 => bytes.extend(values.flat_map(f32::to_le_bytes)),
-        }
+        let values = &mut [0.0; BLOCK_LENGTH][..words.len()];
+        values.iter_mut().zip(words).for_each(|(value, &word)| *value = f32::from(i16::from_le_bytes(word)) * step);
+        self.append_values(bytes, values);
     }
 
-    /// Returns the largest exponent whose words restore `block` exactly, if there is one.
-    fn find_exponent(self, block: &[u8]) -> Option<i8> {
-        let get_lowest_bit = |value: f32| {
+    /// Returns, for each block, the largest exponent whose words restore it exactly, if there is one.
+    fn find_exponents(self, bytes: &[u8]) -> Vec<Option<i8>> {
+        let get_lowest_bit = |value: &f32| {
             (value.to_bits() >> 23 & 0xff) as i32 - 150 + (value.to_bits() | 1 << 23).trailing_zeros() as i32
         };
-        let exponent = self.decode_values(block).into_iter().filter(|&value| value != 0.0).map(get_lowest_bit).min();
-        let (exponent, mut words, mut restored) = (i8::try_from(exponent.unwrap_or(0)).ok(), Vec::new(), Vec::new());
-        self.append_words(&mut words, block, exponent);
-        self.append_block(&mut restored, &words, exponent);
-        exponent.filter(|_| restored == block)
+        let (mut values, mut words, mut restored) = ([0.0; _], Vec::new(), Vec::new());
+        let find_exponent = |block| {
+            let values = self.decode_values(block, &mut values).iter();
+            let exponent = values.filter(|&&value| value != 0.0).map(get_lowest_bit).min();
+            let exponent = i8::try_from(exponent.unwrap_or(0)).ok();
+            words.clear();
+            restored.clear();
+            self.append_words(&mut words, block, exponent);
+            self.append_block(&mut restored, &words, exponent);
+            exponent.filter(|_| restored == block)
+        };
+        self.split_blocks(bytes).map(find_exponent).collect()
     }
 
     fn split_blocks(self, bytes: &[u8]) -> impl ExactSizeIterator<Item = &[u8]> {
@@ -93,6 +122,14 @@ impl ValueType {
         }
         words
     }
+}
+
+/// Returns the nearest `i16`, and 0 for a NaN. Unlike `round` and a cast, this compiles to vector instructions.
+fn round_to_word(value: f32) -> Word {
+    // The sum's last bit has the weight 1, and its last 16 bits are those of the integer.
+    const OFFSET: f32 = (3 << 22) as f32;
+    let value = if value.is_nan() { 0.0 } else { value.clamp(i16::MIN.into(), i16::MAX.into()) };
+    ((value + OFFSET).to_bits() as u16).to_le_bytes()
 }
 
 /// Returns `2^exponent`, which `powi` need not give exactly on every platform.
@@ -119,8 +156,7 @@ fn list_parts(base: &[u8], file: &[u8]) -> Option<Vec<Part>> {
         let base_tensor =
             base_tensors.get(&name).and_then(|&(_, [start, end])| Some((start, base_data.get(start..end)?)));
         let (base_offset, base_bytes) = base_tensor.filter(|(_, base_bytes)| base_bytes.len() == bytes.len()).unzip();
-        let find_exponents = || value_type.split_blocks(bytes).map(|block| value_type.find_exponent(block)).collect();
-        let change = (base_bytes != Some(bytes)).then(|| (value_type, find_exponents()));
+        let change = (base_bytes != Some(bytes)).then(|| (value_type, value_type.find_exponents(bytes)));
         match parts.last_mut() {
             Some(Part { size_bytes, base_offset: Some(previous_offset), change: None })
                 if change.is_none() && base_offset == Some(*previous_offset + *size_bytes) =>
@@ -228,6 +264,14 @@ mod tests {
         }
         for (base, file) in files.iter().flat_map(|base| files.iter().map(move |file| (base, file))) {
             assert_eq!(apply_patch(base, &create_tensor_patch(base, file).unwrap()).unwrap(), *file);
+        }
+    }
+
+    #[test]
+    fn word_is_the_nearest_integer_within_its_range() {
+        let special = [f32::NAN, -f32::NAN, f32::INFINITY, f32::NEG_INFINITY, -0.0, 1e-45, 1e9];
+        for value in (-140_000..140_000).map(|quarters| quarters as f32 / 4.0).chain(special) {
+            assert_eq!(round_to_word(value), (value.round_ties_even() as i16).to_le_bytes(), "{value}");
         }
     }
 
