@@ -24,3 +24,23 @@ Only the chosen design was built. `docs/recovery.md` has its figures.
   SIGKILL, and published again 0.4 s after the space was freed.
 - **Responses are kept for 20,000 entries**, so a proposal that is repeated through a failover is applied once. Idempotent
   commands alone are not enough: a late duplicate of "suspend" would undo a later "resume".
+
+## Applied writes stay in memory until a checkpoint
+
+One thread of every node applies every upload, so no shard relieves it. `cargo bench -p pessimist-consensus --bench apply` showed 90 µs a site with 50,000 sites: 4.5 s
+a round, or at most 11,000 uploads a second for any cluster. An upload changes four random leaves, which redb copies and hashes in each transaction. A checkpoint also held
+the writer's lock during its fsync.
+
+A transaction now writes to a sorted map that keeps each transaction's value, and a reader merges it with redb's last state. A checkpoint swaps the map, and writes it
+in key order while later entries are applied. The files' format and the replay are unchanged.
+
+| µs of CPU time a site in later rounds; 50,000 sites, on a loaded machine | Uploads | Seal | Publication | Applying thread | Checkpoint |
+|---|---|---|---|---|---|
+| A redb transaction for each batch | 65 to 77 | 3 to 5 | 12 to 18 | **83 to 98** | 1 |
+| Buffered | 20 to 23 | 1.4 | 6 to 7 | **28 to 31** | 6 to 7 |
+| And [no decoding of the missing sites](request-cost.md), in a slower minute | 17 | 2 | 9 to 10 | 28 | 8 to 9 |
+
+**Cost.** The map takes up to about 48 MB before it triggers a checkpoint, and a second one grows during that. At 256 MB a transaction waits for a flush.
+A full disk now shows at the checkpoint, and not at an entry.
+
+Not built: a persistent map, whose path copies would cost about as much as redb's, and a larger cache, which saves reads but no copies.

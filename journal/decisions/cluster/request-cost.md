@@ -43,3 +43,38 @@ The leader's peak memory rose from 1,050 to 1,300 MB, mostly with mimalloc.
 - **The listen backlog delays the first round.** It never overflowed. The generators spent their time on finding free ports, until each got its own loopback address.
 - **Earlier pings would shorten a paused leader's rounds.** With 3 s instead of 6, the slowest round took 21 s instead of 25 while pings closed their connections.
   With open ones it took 41 s instead of 11, since the descriptors ran out. The delay stays at 6 s.
+
+## After 0.4.0
+
+On an idle machine with 32 cores, 0.4.0 took 4.8 ms of the replicas' CPU time an upload, and `23ac4c06` 4.5 (15,000 sites, 8 rounds, one run each). So the budgets that were added
+between them cost nothing measurable. The generators were busy for 85 to 90% of their 8 cores, so the client limits the loopback night as much as the replicas do.
+
+A profile by call tree of `23ac4c06` with 4,500 sites divided the replicas' time as follows. About 9,000 uploads caused 123,000 context switches and 190,000 page faults, the generators' included.
+
+| Scoring | Handlers | Of those, ledger reads | HTTP/2, TLS and TCP | Raft's files and apply | Raft's thread | Copies' and scores' HTTP | Validation and ingest |
+|---|---|---|---|---|---|---|---|
+| 19% | 22% | 9% | 10% | 9% | 8% | 7% | 5% |
+
+Across these, 7% were one instruction of `malloc`, which reads a free block that is in no cache. The work is limited by memory: each request visits a connection that was last used a second ago.
+
+| Change | Gain by itself |
+|---|---|
+| [Applied writes stay in memory](raft-storage.md#applied-writes-stay-in-memory-until-a-checkpoint) | 90 to 29 µs a site on each node's applying thread; 6.7 to 3.7% of the profile with the checkpoints |
+| A late upload decodes only the first fields of its round. Every node decoded the list of missing sites for each, which is quadratic | 4.1% of one profile with 4,500 sites; it grows with the square of the late ones |
+| Each thread reads the common part of the polls once for each state of the ledger, and signs an equal statement once | About 2% of the profile |
+| Heartbeats travel in zstd pages of 1 MB instead of 256 JSON objects, and replicas do not parse them | A shard's 8,300 heartbeats need 5 round trips instead of 33 (computed) |
+| Huge pages for mimalloc | Replicas 7.7 to 7.2 ms, generators 3.5 to 3.3 ms |
+| Each thread reuses its last freed blocks (`block_cache.rs`) | Then 6.6 and 2.6 ms; **no gain for the replicas of the idle machine** (4.5 and 4.6 ms) |
+| Vector instructions and reused zstd contexts in the tensor patch | Creating one takes 73 µs instead of 200, and applying one 19 instead of 52 |
+| The middleware is called directly, and not through two of axum's layers; periodic scans of the pending uploads leave the async workers | Not measured |
+| The generator pads its headers as an agent does, and does not rebuild them | 4.8% of the generator's profile; no gain of the product |
+
+The two allocator rows are three simultaneous runs of 2,400 sites on the same cores of an overloaded machine, where caches are colder than usual. Huge pages raised the peak memory from 670 to 780 MB there.
+On the idle machine, both changes together with mimalloc for blocks of up to 256 kB gave 4.0 ms instead of 4.5, and 1,530 MB instead of 1,250. The limit stays at 32 kB, to keep the memory.
+
+Not built:
+
+- **Longer polls for a site that has reported.** They would save up to two polls an upload in rounds of 10 s, but the poll is also how a site notices a paused node.
+- **Forwarding a health only when it changes.** A site that alternates between two nodes could leave a replica with the wrong one, and compression saves nearly as much.
+- **Compressed Raft entries.** With six shards the leader sends 1.1 kB an upload (computed), far less than the scores that it receives.
+- **Link-time optimization**, which was not measured.
