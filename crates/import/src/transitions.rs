@@ -231,7 +231,7 @@ fn find_marker(table: &Table, row: usize, is_terminal: bool, schema: &Schema) ->
     if schema.running_slot.as_ref().is_some_and(|slot| get_values(slot).contains(&0.0)) {
         return Some(0.0);
     }
-    let mut conditions = schema.running_slot.iter().chain(schema.base_slots.iter().flatten()).flat_map(get_values);
+    let mut conditions = schema.running_slot.iter().chain(schema.base_slots.iter().flatten());
     let next_observation = if is_terminal { &[] } else { table.get_observation(row + 1) };
     let blocks = [table.get_observation(row), table.get_action(row), &table.rewards[row..=row], next_observation];
     // The fold has no early exit, so it is vectorized.
@@ -240,7 +240,9 @@ fn find_marker(table: &Table, row: usize, is_terminal: bool, schema: &Schema) ->
         .into_iter()
         .find(|block| !is_usable(block))
         .and_then(|block| block.iter().find(|value| !value.is_finite()));
-    let marker = marker.copied().or_else(|| conditions.find(|value| !value.is_finite()));
+    let marker = marker
+        .copied()
+        .or_else(|| conditions.find_map(|slot| get_values(slot).into_iter().find(|value| !value.is_finite())));
     marker.or((table.get_value(row, Slot::Terminal) == INVALID).then_some(f32::INFINITY))
 }
 

@@ -1,10 +1,11 @@
 //! Affine coordinates, and exact conversion of networks between them.
 
 use pessimist_nn::{Architecture, Matrix, Mlp};
+use pessimist_stats::compute_column_moments;
 use pessimist_task::{Coverage, Log, Task, Variable};
 use serde::{Deserialize, Serialize};
 
-use crate::statistics::{compute_root_mean_square, sum_deviations};
+use crate::statistics::compute_root_mean_square;
 
 /// The bound on a normalized observation that a site's networks receive.
 pub(crate) const MAX_INPUT: f32 = 10.0;
@@ -38,11 +39,8 @@ impl Normalization {
 
     /// Returns the mean and the standard deviation of the row-major `values`. A constant column gets scale 0.
     pub fn measure_moments(values: &[f32], column_count: usize) -> Self {
-        let row_count = (values.len() / column_count.max(1)).max(1) as f64;
-        let sums = sum_deviations(values, &vec![0.0; column_count], |value| value);
-        let mean: Vec<f64> = sums.iter().map(|sum| sum / row_count).collect();
-        let squares = sum_deviations(values, &mean, |deviation| deviation * deviation);
-        let scale = (0..column_count).map(|column| match (squares[column] / row_count).sqrt() {
+        let [mean, deviations] = compute_column_moments(values, column_count);
+        let scale = (0..column_count).map(|column| match deviations[column] {
             scale if scale > 1e-6 * mean[column].abs() + 1e-30 => scale as f32,
             _ => 0.0,
         });

@@ -1,7 +1,7 @@
 //! Small statistical formulas. Each returns 0 for an empty input.
 
 use pessimist_nn::Matrix;
-pub use pessimist_stats::{compute_mean, compute_quantile};
+pub use pessimist_stats::{compute_mean, compute_quantile, sum_deviations};
 
 /// The fraction of its target's variance that a regression must explain to be used.
 pub(crate) const MIN_R_SQUARED: f32 = 0.75;
@@ -39,17 +39,6 @@ pub fn compute_root_mean_square(values: impl IntoIterator<Item = f32>) -> f32 {
 pub fn compute_column_root_mean_squares(matrix: &Matrix) -> Vec<f32> {
     let squares = sum_deviations(matrix.as_slice(), &vec![0.0; matrix.get_column_count()], |value| value * value);
     squares.iter().map(|sum| (sum / matrix.get_row_count().max(1) as f64).sqrt() as f32).collect()
-}
-
-/// Sums `get_term(value - center)` over each column of the row-major `values`.
-pub fn sum_deviations(values: &[f32], centers: &[f64], get_term: impl Fn(f64) -> f64) -> Vec<f64> {
-    let mut sums = vec![0.0; centers.len()];
-    for row in values.chunks_exact(centers.len().max(1)) {
-        for ((sum, &value), center) in sums.iter_mut().zip(row).zip(centers) {
-            *sum += get_term(f64::from(value) - center);
-        }
-    }
-    sums
 }
 
 pub fn compute_median(values: impl IntoIterator<Item = f32>) -> f32 {

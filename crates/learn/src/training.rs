@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use nalgebra::DMatrix;
-use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, create_trainer};
-use pessimist_stats::LeastSquares;
+use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, count_trainer_threads, create_trainer};
+use pessimist_stats::{LeastSquares, multiply_by_transpose};
 use rand::RngExt;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::normalization::Normalization;
-use crate::random::Generator;
+use crate::random::{Generator, copy_generator};
 
 /// The number of rows in a minibatch.
 const BATCH_SIZE: usize = 128;
@@ -41,6 +42,8 @@ pub const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
 const DECAY_INTERVAL: usize = 16;
 /// The number of consecutive rows that [`draw_runs`] takes at once.
 const RUN_ROW_COUNT: usize = 16;
+/// The number of scattered rows whose cache misses overlap when they are copied.
+const PREFETCH_ROW_COUNT: usize = 64;
 
 /// Networks are differentiated with respect to their inputs, so the activation is smooth.
 pub fn create_architecture(input_width: usize, hidden_widths: &[usize], output_width: usize) -> Architecture {
@@ -94,7 +97,7 @@ impl TrainingOptions<'_> {
         generator: &mut Generator,
         write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
-        let draw_rows = |rows: &mut [usize]| rows.fill_with(|| generator.random_range(0..inputs.get_row_count()));
+        let draw_rows = |rows: &mut [usize]| draw_uniform_rows(rows, inputs, generator);
         self.train_on_batches(network, inputs, targets, draw_rows, write_gradient);
     }
 
@@ -110,7 +113,15 @@ impl TrainingOptions<'_> {
         let mut trainer = create_trainer(network.get_architecture(), Precision::Bf16, count_threads());
         let mut batch = Matrix::create_zeros(BATCH_SIZE, inputs.get_column_count());
         let mut output_gradient = Matrix::create_zeros(BATCH_SIZE, network.get_architecture().output_width);
-        let mut rows = [0; BATCH_SIZE];
+        // Each minibatch is drawn one step early, so that its rows reach the cache during that step.
+        let mut draw_batch = || {
+            let mut rows = [0; BATCH_SIZE];
+            draw_rows(&mut rows);
+            inputs.prefetch_rows(&rows);
+            targets.prefetch_rows(&rows);
+            rows
+        };
+        let mut next_rows = None;
         let mut cooldown = 1.0;
         for step in 0..self.step_count {
             if cooldown < 1.0 || (self.should_stop)() {
@@ -119,9 +130,10 @@ impl TrainingOptions<'_> {
                     return;
                 }
             }
-            draw_rows(&mut rows);
-            batch.gather_rows(inputs, &rows, inputs.get_column_count());
-            targets.prefetch_rows(&rows);
+            let rows = next_rows.unwrap_or_else(&mut draw_batch);
+            batch.copy_rows(inputs, &rows, inputs.get_column_count());
+            let is_last = step + 1 == self.step_count || cooldown <= COOLDOWN_STEP_COUNT.recip();
+            next_rows = (!is_last).then(&mut draw_batch);
             let outputs = trainer.run_forward(network, &batch);
             for ((row, output), gradient) in
                 rows.into_iter().zip(outputs.iterate_rows()).zip(output_gradient.iterate_rows_mut())
@@ -151,6 +163,37 @@ impl TrainingOptions<'_> {
                 *gradient = output - target;
             }
         });
+    }
+}
+
+fn draw_uniform_rows(rows: &mut [usize], inputs: &Matrix, generator: &mut Generator) {
+    rows.fill_with(|| generator.random_range(0..inputs.get_row_count()));
+}
+
+/// Fits a copy of `network` to each of `target_sets` in parallel. The results are those of consecutive calls of
+/// [`TrainingOptions::fit_targets`].
+pub fn fit_network_copies(
+    network: &Mlp,
+    inputs: &Matrix,
+    target_sets: &[Matrix],
+    (step_count, learning_rate): (usize, f32),
+    generator: &mut Generator,
+) -> Vec<Mlp> {
+    let reserve_draws = |_| {
+        let start = copy_generator(generator);
+        (0..step_count).for_each(|_| draw_uniform_rows(&mut [0; BATCH_SIZE], inputs, generator));
+        start
+    };
+    let generators: Vec<Generator> = target_sets.iter().map(reserve_draws).collect();
+    let fit_copy = |(targets, mut generator): (&Matrix, Generator)| {
+        let mut copy = network.clone();
+        TrainingOptions::new(step_count, learning_rate).fit_targets(&mut copy, inputs, targets, &mut generator);
+        copy
+    };
+    // One fit of a wide network already occupies the threads.
+    match count_trainer_threads(network.get_architecture(), rayon::current_num_threads()) {
+        1 => target_sets.par_iter().zip(generators).map(fit_copy).collect(),
+        _ => target_sets.iter().zip(generators).map(fit_copy).collect(),
     }
 }
 
@@ -264,23 +307,57 @@ pub fn take_rows(matrix: &Matrix, rows: &[usize], columns: Range<usize>) -> Matr
     Matrix::from_vec(rows.len(), columns.len(), values)
 }
 
+/// Returns a column for each of `rows` of `matrix`: that row, followed by `suffix`.
+pub fn copy_samples(matrix: &Matrix, rows: &[usize], suffix: &[f64]) -> DMatrix<f64> {
+    let length = matrix.get_column_count() + suffix.len();
+    let mut values = Vec::with_capacity(rows.len() * length);
+    for rows in rows.chunks(PREFETCH_ROW_COUNT) {
+        matrix.prefetch_rows(rows);
+        for &row in rows {
+            values.extend(matrix.get_row(row).iter().map(|&value| f64::from(value)));
+            values.extend_from_slice(suffix);
+        }
+    }
+    DMatrix::from_vec(length, rows.len(), values)
+}
+
 /// Regresses `targets` on `inputs`, which are about standardized, over the rows for which `is_included` holds.
 pub fn fit_ridge_regression(inputs: &Matrix, targets: &Matrix, is_included: impl Fn(usize) -> bool) -> Mlp {
     let (input_count, output_count) = (inputs.get_column_count(), targets.get_column_count());
     let stride = inputs.get_row_count() / MAX_REGRESSION_ROW_COUNT + 1;
     let rows: Vec<usize> = (0..inputs.get_row_count()).filter(|&row| is_included(row)).step_by(stride).collect();
-    let get_input =
-        |column: usize, index: usize| inputs.get_row(rows[index]).get(column).map_or(1.0, |&value| value.into());
-    let inputs: DMatrix<f64> = DMatrix::from_fn(input_count + 1, rows.len(), get_input);
-    let targets = DMatrix::from_fn(rows.len(), output_count, |index, column| f64::from(targets[(rows[index], column)]));
+    let (inputs, targets) = (copy_samples(inputs, &rows, &[1.0]), copy_samples(targets, &rows, &[]));
     let mut penalty =
         DMatrix::identity(input_count + 1, input_count + 1) * (f64::from(RIDGE_PENALTY) * rows.len() as f64 + 1.0);
     penalty[(input_count, input_count)] = 1e-6;
-    let solver = LeastSquares::factorize_gram(&inputs * inputs.transpose() + penalty)
+    let solver = LeastSquares::factorize_gram(multiply_by_transpose(&inputs, &inputs) + penalty)
         .expect("a ridge system is positive definite");
-    let solution = solver.compute_coefficients(&(inputs * targets));
+    let solution = solver.compute_coefficients(&multiply_by_transpose(&inputs, &targets));
     // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
     let (weights, biases) = (solution.rows(0, input_count), solution.row(input_count));
     let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();
     Mlp::from_parameters(Architecture::new(input_count, &[], output_count), parameters).expect("the shapes match")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::create_generator;
+
+    #[test]
+    fn parallel_fits_equal_consecutive_ones() {
+        let mut generator = create_generator(0, "test", 0);
+        let network = create_network(create_architecture(3, &[8], 2), &mut generator);
+        let [inputs, target_sets @ ..] =
+            [3, 2, 2, 2].map(|width| Matrix::from_fn(50, width, |_, _| generator.random_range(-1.0..1.0)));
+        let mut parallel_generator = copy_generator(&generator);
+        let actual = fit_network_copies(&network, &inputs, &target_sets, (7, LEARNING_RATE), &mut parallel_generator);
+        let expected = target_sets.map(|targets| {
+            let mut copy = network.clone();
+            TrainingOptions::new(7, LEARNING_RATE).fit_targets(&mut copy, &inputs, &targets, &mut generator);
+            copy
+        });
+        assert_eq!(actual, expected);
+        assert_eq!(parallel_generator.random::<u64>(), generator.random::<u64>());
+    }
 }

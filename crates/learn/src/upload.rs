@@ -132,10 +132,13 @@ impl Architectures {
     }
 }
 
+/// The bound on the magnitude of the logarithm of a behavior model's standard deviation.
+pub(crate) const MAX_LOG_DEVIATION: f32 = 6.0;
+
 /// Returns the standard deviation of `action` in an `output` row of the behavior model.
 #[inline]
 pub(crate) fn read_standard_deviation(output: &[f32], action: usize) -> f32 {
-    output[output.len() / 2 + action].clamp(-6.0, 6.0).exp()
+    output[output.len() / 2 + action].clamp(-MAX_LOG_DEVIATION, MAX_LOG_DEVIATION).exp()
 }
 
 /// Returns the length of each part of the tensor `statistics`, in the order of [`Upload::to_tensors`].

@@ -45,4 +45,4 @@ pub use optimizer::{Adam, blend_parameters};
 pub use policy::{ActionSpace, Policy};
 pub use tape::{Precision, Tape, compute_preactivations};
 pub use tensors::{Tensor, TensorMap, are_all_finite, round_to_half_precision};
-pub use trainer::{Trainer, create_trainer};
+pub use trainer::{Trainer, count_trainer_threads, create_trainer};

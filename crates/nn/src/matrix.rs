@@ -74,18 +74,37 @@ impl Matrix {
     /// Replaces the contents with the first `column_count` values of the rows `indices` of `source`. For a random
     /// minibatch of a large matrix this is faster than copying row by row, because the cache misses overlap.
     pub fn gather_rows(&mut self, source: &Self, indices: &[usize], column_count: usize) {
-        self.set_shape(indices.len(), column_count);
         source.prefetch_rows(indices);
-        self.iterate_rows_mut()
-            .zip(indices)
-            .for_each(|(row, &index)| row.copy_from_slice(&source.get_row(index)[..column_count]));
+        self.copy_rows(source, indices, column_count);
+    }
+
+    /// [`Self::gather_rows`] for rows that were prefetched.
+    pub fn copy_rows(&mut self, source: &Self, indices: &[usize], column_count: usize) {
+        self.values.clear();
+        self.values.reserve(indices.len() * column_count);
+        if column_count == source.column_count {
+            list_row_runs(indices).for_each(|rows| self.values.extend_from_slice(source.get_row_range(rows)));
+        } else {
+            indices.iter().for_each(|&index| self.values.extend_from_slice(&source.get_row(index)[..column_count]));
+        }
+        (self.row_count, self.column_count) = (indices.len(), column_count);
     }
 
     /// Starts loading the rows `indices` into the cache without waiting for them.
     pub fn prefetch_rows(&self, indices: &[usize]) {
-        indices.iter().for_each(|&index| prefetch_values(self.get_row(index)));
+        list_row_runs(indices).for_each(|rows| prefetch_values(self.get_row_range(rows)));
     }
 
+    /// Returns a copy of `columns`.
+    pub fn select_columns(&self, columns: &[usize]) -> Self {
+        let mut copy = Self::create_zeros(self.row_count, columns.len());
+        for (target, source) in copy.iterate_rows_mut().zip(self.iterate_rows()) {
+            target.iter_mut().zip(columns).for_each(|(value, &column)| *value = source[column]);
+        }
+        copy
+    }
+
+    #[inline]
     pub(crate) fn get_row_range(&self, rows: Range<usize>) -> &[f32] {
         &self.values[rows.start * self.column_count..rows.end * self.column_count]
     }
@@ -102,6 +121,11 @@ impl Matrix {
     pub fn iterate_rows_mut(&mut self) -> impl ExactSizeIterator<Item = &mut [f32]> {
         self.values.chunks_exact_mut(self.column_count.max(1))
     }
+}
+
+/// Groups `indices` into ranges of consecutive rows.
+fn list_row_runs(indices: &[usize]) -> impl Iterator<Item = Range<usize>> {
+    indices.chunk_by(|&left, &right| left + 1 == right).map(|run| run[0]..run[0] + run.len())
 }
 
 impl Index<(usize, usize)> for Matrix {

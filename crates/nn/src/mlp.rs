@@ -37,6 +37,30 @@ impl Mlp {
         let start = self.architecture.iterate_layers().last().map_or(0, |layer| layer.get_weight_range().start);
         self.parameters[start..].iter_mut().for_each(|parameter| *parameter *= factor);
     }
+
+    /// Returns the network of only the inputs `indices`. If those ascend, it computes and learns the same bits as
+    /// `self` does while the other inputs are 0, in less time.
+    pub fn select_inputs(&self, indices: &[usize]) -> Self {
+        let (weights, rest) = self.parameters.split_at(self.count_input_weights());
+        let rows = weights.chunks_exact(self.architecture.input_width.max(1));
+        let parameters = rows.flat_map(|row| indices.iter().map(|&index| row[index])).chain(rest.iter().copied());
+        let architecture = Architecture { input_width: indices.len(), ..self.architecture.clone() };
+        Self { architecture, parameters: parameters.collect() }
+    }
+
+    /// Copies back the parameters of a network from [`Self::select_inputs`]. The other inputs keep their weights.
+    pub fn assign_selection(&mut self, indices: &[usize], selection: &Self) {
+        let (weight_count, input_width) = (self.count_input_weights(), self.architecture.input_width);
+        let (weights, rest) = selection.parameters.split_at(selection.count_input_weights());
+        for (position, &weight) in weights.iter().enumerate() {
+            self.parameters[position / indices.len() * input_width + indices[position % indices.len()]] = weight;
+        }
+        self.parameters[weight_count..].copy_from_slice(rest);
+    }
+
+    fn count_input_weights(&self) -> usize {
+        self.architecture.iterate_layers().next().map_or(0, |layer| layer.get_weight_range().end)
+    }
 }
 
 impl<Parameters: AsRef<[f32]>> Mlp<Parameters> {

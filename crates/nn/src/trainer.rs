@@ -13,12 +13,17 @@ pub trait Trainer {
     fn descend_gradient(&mut self, network: &mut Mlp, output_gradient: &Matrix, learning_rate: f32);
 }
 
+/// Returns how many of `thread_count` threads the trainer of [`create_trainer`] uses.
+pub fn count_trainer_threads(architecture: &Architecture, thread_count: usize) -> usize {
+    thread_count.min(architecture.count_parameters() / MIN_PARAMETERS_PER_THREAD).max(1)
+}
+
 /// Returns a trainer for one network with a linear output. A wide one uses up to `thread_count` threads.
 /// For batches of up to 256 rows, the result has the same bits with any number of threads.
 pub fn create_trainer(architecture: &Architecture, precision: Precision, thread_count: usize) -> Box<dyn Trainer> {
     let parameter_count = architecture.count_parameters();
-    match thread_count.min(parameter_count / MIN_PARAMETERS_PER_THREAD) {
-        0 | 1 => Box::new(SerialTrainer::new(Tape::new(precision), parameter_count)),
+    match count_trainer_threads(architecture, thread_count) {
+        1 => Box::new(SerialTrainer::new(Tape::new(precision), parameter_count)),
         shard_count => Box::new(ShardedTrainer::new(Tape::new(precision), architecture, shard_count)),
     }
 }

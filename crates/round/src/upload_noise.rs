@@ -5,7 +5,7 @@ use std::slice::SliceIndex;
 
 use pessimist_nn::TensorMap;
 use pessimist_task::Log;
-use pessimist_task::disclosure::find_common_range;
+use pessimist_task::disclosure::find_common_ranges;
 use pessimist_types::Hash;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -65,10 +65,9 @@ impl UploadNoise {
     /// `sample` holds the rows of `log` that the learner trains on.
     pub fn new(log: &Log, sample: &Log) -> Self {
         let list_widths = |blocks: [&[f32]; 2], column_count| {
-            let measure_width = |column| {
-                let ranges = blocks.map(|values| find_common_range(values, column_count, column));
-                ranges.iter().map(|[low, high]| high - low).fold(0.0, f32::max)
-            };
+            let ranges = blocks.map(|values| find_common_ranges(values, column_count));
+            let measure_width =
+                |column: usize| ranges.iter().map(|ranges| ranges[column][1] - ranges[column][0]).fold(0.0, f32::max);
             (0..column_count).map(measure_width).collect()
         };
         Self {

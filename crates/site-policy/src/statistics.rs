@@ -22,15 +22,13 @@ pub fn add_scaled(sums: &mut [f32], factor: f32, values: &[f32]) {
 }
 
 pub fn copy_column(matrix: &Matrix, column: usize) -> Vec<f32> {
-    (0..matrix.get_row_count()).map(|row| matrix[(row, column)]).collect()
-}
-
-pub fn select_columns(matrix: &Matrix, columns: &[usize]) -> Matrix {
-    Matrix::from_fn(matrix.get_row_count(), columns.len(), |row, index| matrix[(row, columns[index])])
+    matrix.as_slice().chunks_exact(matrix.get_column_count()).map(|row| row[column]).collect()
 }
 
 pub fn select_rows(matrix: &Matrix, rows: &[usize]) -> Matrix {
-    Matrix::from_fn(rows.len(), matrix.get_column_count(), |index, column| matrix[(rows[index], column)])
+    let mut copy = Matrix::default();
+    copy.copy_rows(matrix, rows, matrix.get_column_count());
+    copy
 }
 
 /// Multiplies by a row-major `table` with `column_count` columns.
@@ -46,13 +44,13 @@ pub fn multiply_matrices(left: &Matrix, right: &Matrix) -> Matrix {
     multiply_by_table(left, right.as_slice(), right.get_column_count())
 }
 
-/// Returns `transpose(left) * right`.
-pub fn compute_cross_products(left: &Matrix, right: &Matrix) -> DMatrix<f64> {
-    let [left, right] = [left, right].map(|matrix| {
+/// Returns `transpose(features) * features` and `transpose(features) * targets`.
+pub fn compute_normal_equations(features: &Matrix, targets: &Matrix) -> (DMatrix<f64>, DMatrix<f64>) {
+    let [features, targets] = [features, targets].map(|matrix| {
         let values = matrix.as_slice().iter().map(|&value| f64::from(value));
-        DMatrix::from_iterator(matrix.get_column_count(), matrix.get_row_count(), values)
+        DMatrix::from_vec(matrix.get_column_count(), matrix.get_row_count(), values.collect())
     });
-    left * right.transpose()
+    (multiply_by_transpose(&features, &features), multiply_by_transpose(&features, &targets))
 }
 
 /// Returns `[features, targets]` coefficients. Feature `i` is penalized by `get_ridge(i)` times its sum of squares.
@@ -71,8 +69,8 @@ pub fn solve_normal_equations(
 }
 
 pub fn fit_least_squares(features: &Matrix, targets: &Matrix, ridge: f64) -> Matrix {
-    let gram = compute_cross_products(features, features);
-    solve_normal_equations(gram, &compute_cross_products(features, targets), |_| ridge)
+    let (gram, cross_products) = compute_normal_equations(features, targets);
+    solve_normal_equations(gram, &cross_products, |_| ridge)
 }
 
 /// Returns the part of `targets` that no linear function of `features` explains.
@@ -93,18 +91,19 @@ pub fn invert_scale(scale: f32) -> f32 {
 }
 
 pub fn standardize_rows(observations: &mut Matrix, means: &[f32], scales: &[f32]) {
+    let factors: Vec<f32> = scales.iter().copied().map(invert_scale).collect();
     for row in observations.iterate_rows_mut() {
-        for ((value, mean), &scale) in row.iter_mut().zip(means).zip(scales) {
-            *value = (*value - mean) * invert_scale(scale);
+        for ((value, mean), factor) in row.iter_mut().zip(means).zip(&factors) {
+            *value = (*value - mean) * factor;
         }
     }
 }
 
 /// Returns the means and the standard deviations. That of a column which varies only by rounding is 0.
 pub fn standardize_columns(matrix: &mut Matrix) -> (Vec<f32>, Vec<f32>) {
-    let measure_column = |column| {
-        let values = copy_column(matrix, column);
-        let (mean, scale) = (compute_mean(values.iter().copied()), compute_standard_deviation(&values));
+    let [means, scales] = compute_column_moments(matrix.as_slice(), matrix.get_column_count());
+    let measure_column = |column: usize| {
+        let (mean, scale) = (means[column] as f32, scales[column] as f32);
         (mean, if scale > 1e-6 * mean.abs() + 1e-20 { scale } else { 0.0 })
     };
     let (means, scales): (Vec<f32>, Vec<f32>) = (0..matrix.get_column_count()).map(measure_column).unzip();

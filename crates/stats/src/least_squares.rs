@@ -1,6 +1,21 @@
 //! Least squares by the normal equations, in double precision.
 
-use nalgebra::{Cholesky, DMatrix, Dim, Dyn, Matrix, OMatrix, Storage};
+use nalgebra::{Cholesky, DMatrix, DMatrixView, Dim, Dyn, Matrix, OMatrix, Storage};
+
+/// Returns `left * transpose(right)` without a copy of `right`. With a sample in each column, these are the sums of
+/// the products of the rows.
+pub fn multiply_by_transpose(left: &DMatrix<f64>, right: &DMatrix<f64>) -> DMatrix<f64> {
+    if right.is_empty() {
+        return DMatrix::zeros(left.nrows(), right.nrows());
+    }
+    left * DMatrixView::<f64, Dyn, Dyn>::from_slice_with_strides(
+        right.as_slice(),
+        right.ncols(),
+        right.nrows(),
+        right.nrows(),
+        1,
+    )
+}
 
 /// A factorized Gram matrix, `transpose(features) * features`, which solves for any number of targets.
 pub struct LeastSquares(Cholesky<f64, Dyn>);
@@ -33,6 +48,19 @@ mod tests {
         let solver = LeastSquares::factorize_gram(features.tr_mul(&features)).unwrap();
         let coefficients = solver.compute_coefficients(&features.tr_mul(&targets));
         assert!((coefficients - DVector::from_row_slice(&[3.0, 2.0])).norm() < 1e-12);
+    }
+
+    #[test]
+    fn product_with_a_transpose_has_the_bits_of_the_product_with_a_copy() {
+        // nalgebra has one algorithm for dimensions up to 5, and another for larger ones.
+        for (left_count, right_count, sample_count) in
+            [(8, 8, 700), (8, 2, 700), (1, 9, 30), (9, 1, 4), (3, 0, 5), (3, 2, 0)]
+        {
+            let [left, right] = [left_count, right_count].map(|count| {
+                DMatrix::from_fn(count, sample_count, |row, column| ((count + 31 * row + column) as f64).sin())
+            });
+            assert_eq!(multiply_by_transpose(&left, &right), &left * right.transpose());
+        }
     }
 
     #[test]

@@ -1,13 +1,15 @@
 //! Robust ridge regression, in double precision.
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_stats::{LeastSquares, compute_quantile};
+use pessimist_stats::{LeastSquares, compute_quantile, multiply_by_transpose};
 
 /// The ridge penalty as a fraction of each feature's sum of squares, so that no feature needs scaling.
 const RELATIVE_PENALTY: f64 = 1e-4;
 /// The relative ridge penalty of the features from `detail_index` on. Consecutive rows are alike, so a few hours in a
 /// new season could otherwise determine them.
 const DETAIL_PENALTY: f64 = 0.1;
+/// The number of examples that are transposed at once, which stay in the cache.
+const TRANSPOSED_ROW_COUNT: usize = 64;
 
 /// Returns the coefficients for `examples` of features and a target. Outliers are clipped, so faults hardly move them.
 pub(crate) fn fit_robustly(examples: impl Iterator<Item = (Vec<f64>, f64)>) -> Vec<f64> {
@@ -16,13 +18,23 @@ pub(crate) fn fit_robustly(examples: impl Iterator<Item = (Vec<f64>, f64)>) -> V
 
 /// [`fit_robustly`], where the features from `detail_index` on are shrunk strongly.
 pub(crate) fn fit_with_details(examples: impl Iterator<Item = (Vec<f64>, f64)>, detail_index: usize) -> Vec<f64> {
-    let examples: Vec<_> = examples.collect();
-    let Some(feature_count) = examples.first().map(|(features, _)| features.len()).filter(|&count| count > 0) else {
+    let (mut values, mut targets) = (Vec::new(), Vec::new());
+    for (features, target) in examples {
+        values.extend(features);
+        targets.push(target);
+    }
+    if values.is_empty() {
         return Vec::new();
-    };
-    let features = DMatrix::from_fn(examples.len(), feature_count, |row, column| examples[row].0[column]);
-    let targets = DVector::from_fn(examples.len(), |row, _| examples[row].1);
-    let mut gram = features.transpose() * &features;
+    }
+    let feature_count = values.len() / targets.len();
+    let samples = DMatrix::from_vec(feature_count, targets.len(), values);
+    let (mut gram, targets) = (multiply_by_transpose(&samples, &samples), DVector::from_vec(targets));
+    let mut features = DMatrix::zeros(targets.len(), feature_count);
+    for start in (0..targets.len()).step_by(TRANSPOSED_ROW_COUNT) {
+        let count = TRANSPOSED_ROW_COUNT.min(targets.len() - start);
+        features.rows_mut(start, count).tr_copy_from(&samples.columns(start, count));
+    }
+    drop(samples);
     // A feature that is always 0 gets the coefficient 0.
     for index in 0..feature_count {
         let (entry, penalty) =

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use pessimist_stats::Real;
+
 use crate::expression::{ClockPart, Term};
 use crate::polynomial::Polynomial;
 use crate::schema::{Field, Schema, Slot};
@@ -160,19 +162,39 @@ pub fn compute_approval_id(task: &Task) -> String {
     blake3::hash(&bytes).to_hex()[..32].into()
 }
 
-/// Returns the lowest and the highest value that 16 rows reach, in one column of the row-major `values`.
-pub fn find_common_range(values: &[f32], column_count: usize, column: usize) -> [f32; 2] {
-    let mut values: Vec<f32> = values.iter().skip(column).step_by(column_count).copied().collect();
-    let Some(last_rank) = values.len().checked_sub(1) else { return [0.0; 2] };
-    let rank = (RANGE_ROW_COUNT - 1).min(last_rank / 2);
-    [rank, last_rank - rank].map(|rank| *values.select_nth_unstable_by(rank, f32::total_cmp).1)
+/// Returns the lowest and the highest value that 16 rows reach, for each column of the row-major `values`.
+pub fn find_common_ranges(values: &[f32], column_count: usize) -> Vec<[f32; 2]> {
+    let Some(last_rank) = (values.len() / column_count.max(1)).checked_sub(1) else {
+        return vec![[0.0; 2]; column_count];
+    };
+    let kept_count = RANGE_ROW_COUNT.min(last_rank / 2 + 1);
+    // For each side and column, the least keys in ascending order, and the last of them. The high side inverts its keys.
+    let mut least_keys = [(); 2].map(|()| vec![vec![i32::MAX; kept_count]; column_count]);
+    let mut limits = [(); 2].map(|()| vec![i32::MAX; column_count]);
+    for row in values.chunks_exact(column_count) {
+        // The fold has no early exit, so it is vectorized. Few rows hold an extreme.
+        let has_extreme = row.iter().zip(&limits[0]).zip(&limits[1]).fold(false, |found, ((value, &low), &high)| {
+            found | (value.to_sort_key() < low) | (!value.to_sort_key() < high)
+        });
+        for (column, value) in row.iter().enumerate().take(if has_extreme { column_count } else { 0 }) {
+            for (side, key) in [value.to_sort_key(), !value.to_sort_key()].into_iter().enumerate() {
+                if key < limits[side][column] {
+                    let keys = &mut least_keys[side][column];
+                    keys.pop();
+                    keys.insert(keys.partition_point(|&other| other <= key), key);
+                    limits[side][column] = keys[kept_count - 1];
+                }
+            }
+        }
+    }
+    limits[0].iter().zip(&limits[1]).map(|(&low, &high)| [low, !high].map(f32::from_sort_key)).collect()
 }
 
-/// Clamps one column of the row-major `values` to three times the [`find_common_range`] of its known values, so that a
+/// Clamps one column of the row-major `values` to three times the range from [`find_common_ranges`] of its known values, so that a
 /// column which singles out a few rows becomes constant. An ordinary column stays as it is, and so does NaN.
 pub fn clip_column(values: &mut [f32], column_count: usize, column: usize) {
     let known_values = values.iter().skip(column).step_by(column_count).copied().filter(|value| !value.is_nan());
-    let [low, high] = find_common_range(&known_values.collect::<Vec<_>>(), 1, 0);
+    let [low, high] = find_common_ranges(&known_values.collect::<Vec<_>>(), 1)[0];
     let (min, max) = (low - (high - low), high + (high - low));
     let known_values = values.iter_mut().skip(column).step_by(column_count).filter(|value| !value.is_nan());
     known_values.for_each(|value| *value = value.max(min).min(max));

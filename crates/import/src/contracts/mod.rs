@@ -35,6 +35,8 @@ pub(crate) struct Counter {
 
 /// The contract of one sensor, with every key resolved.
 pub(crate) struct Contract {
+    /// The indexes of [`Settings::list_setpoint_fields`], which is too slow to call for each reading.
+    setpoint_indexes: Vec<usize>,
     pub field_index: usize,
     pub slot: Slot,
     /// False if neither a declaration nor a proposal names the sensor.
@@ -121,6 +123,8 @@ impl Contracts {
         });
         let is_in_reward = schema.mark_dependencies(|slot| slot == Slot::Reward);
         let convert_seconds = |seconds: f64| (seconds * 1e6) as i64;
+        let setpoint_indexes: Vec<_> =
+            settings.list_setpoint_fields().map(|field| schema.find_field_index(field.slot)).collect();
         let resolve_contract = |(field_index, field): (usize, &Field)| {
             let (entry, is_exempt) =
                 (signals.get_contract(&field.name), settings.fields[field_index].keeps_suspect_values);
@@ -136,6 +140,7 @@ impl Contracts {
             let rests_when = entry.rests_when.as_ref();
             let is_proposed = settings.declared_signals.get_contract(&field.name).max_constant_seconds.is_none();
             Contract {
+                setpoint_indexes: setpoint_indexes.clone(),
                 min_coarse_change: (is_proposed && counter.is_none()).then_some(0.002 * (field.max - field.min)),
                 field_index,
                 slot: field.slot,

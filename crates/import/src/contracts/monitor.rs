@@ -173,18 +173,22 @@ impl SignalState {
         settings: &Settings,
     ) -> bool {
         let value = steps.get_value(row, contract.slot);
-        let (mut is_off, mut has_turned_off, mut is_readback) = (false, false, false);
-        for setpoint in settings.list_setpoint_fields() {
+        let setpoints = || contract.setpoint_indexes.iter().map(|&index| &settings.schema.fields[index]);
+        let is_off = |setpoint: &Field| {
+            is_switched_off(setpoint, steps, row) || !steps.get_value(row, setpoint.slot).is_finite()
+        };
+        // A tank's level is constant from the moment that its pump stops.
+        let has_turned_off = |setpoint: &Field| {
             let is_off_in = |row: usize| is_switched_off(setpoint, steps, row);
-            // A tank's level is constant from the moment that its pump stops.
             let mut recent_rows = row.saturating_sub(3).max(first_row)..=row;
-            has_turned_off |= recent_rows.any(|row| is_off_in(row) && (row == first_row || !is_off_in(row - 1)));
-            is_off |= is_off_in(row) || !steps.get_value(row, setpoint.slot).is_finite();
-            is_readback |= value != 0.0 && (steps.get_value(row, setpoint.slot) - value).abs() <= 1e-4 * value.abs();
-        }
-        self.is_switched_off = is_off && (self.is_switched_off || has_turned_off && self.row_count <= 2);
+            recent_rows.any(|row| is_off_in(row) && (row == first_row || !is_off_in(row - 1)))
+        };
+        let is_readback = |setpoint: &Field| (steps.get_value(row, setpoint.slot) - value).abs() <= 1e-4 * value.abs();
+        // The cheap conditions come first, since a log has millions of constant readings.
+        self.is_switched_off =
+            (self.is_switched_off || self.row_count <= 2 && setpoints().any(has_turned_off)) && setpoints().any(is_off);
         self.is_switched_off
-            || is_readback && contract.counter.is_none()
+            || value != 0.0 && contract.counter.is_none() && setpoints().any(is_readback)
             || contract.rests_at.contains(&(value as f32))
             || contract.meets_idle_condition(steps, first_row, row, settings)
     }

@@ -13,7 +13,7 @@ use crate::model::{Header, Phase};
 use crate::normalization::replace_inputs;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_squared_distance, compute_weighted_mean};
-use crate::training::{TrainingOptions, compute_actions, create_network, scale_learning_rate};
+use crate::training::{compute_actions, create_network, fit_network_copies, scale_learning_rate};
 use crate::{EvaluationStates, GlobalModel};
 
 /// The logarithm of the ratio between the best and the worst operator's weights in the first policy.
@@ -31,17 +31,8 @@ pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut
     let is_hidden = |input: usize| inputs.iterate_rows().all(|row| row[input] == 0.0);
     let parent =
         replace_inputs(&states.parent.network, inputs.get_column_count(), |input| is_hidden(input).then_some(0.0));
-    let mut fit_policy = |targets: &Matrix| {
-        let mut policy = parent.clone();
-        let learning_rate = scale_learning_rate(1.0, policy.get_architecture());
-        TrainingOptions::new(2 * states.settings.policy_step_count, learning_rate).fit_targets(
-            &mut policy,
-            inputs,
-            targets,
-            generator,
-        );
-        policy
-    };
+    let budget = (2 * states.settings.policy_step_count, scale_learning_rate(1.0, parent.get_architecture()));
+    let mut fit_policies = |target_sets: &[Matrix]| fit_network_copies(&parent, inputs, target_sets, budget, generator);
     let advantages = estimate_advantages(ensemble, states);
     let mut sorted: Vec<f32> = advantages.iter().flatten().copied().collect();
     sorted.sort_unstable_by(|left, right| right.total_cmp(left));
@@ -50,8 +41,8 @@ pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut
     let max_offset = if ensemble.has_unlike_plants { 0.0 } else { MAX_INITIAL_OFFSET };
     let preferences: Vec<f32> =
         ranks.iter().map(|&rank| (-OPERATOR_PREFERENCE * rank as f32 / sorted.len() as f32).exp()).collect();
-    let mut candidates = vec![fit_policy(&compute_initial_actions(ensemble, &preferences, max_offset, states))];
-    let Some(check) = input.check else { return candidates.remove(0) };
+    let mut target_sets = vec![compute_initial_actions(ensemble, &preferences, max_offset, states)];
+    let Some(check) = input.check else { return fit_policies(&target_sets).remove(0) };
 
     let compute_site_actions = |(member, &rank): (&Member, &usize)| {
         Some((rank, compute_actions(member.contribution.scores.policy.as_ref()?, &states.inputs, &action_ranges)))
@@ -64,8 +55,9 @@ pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut
         best_sites.iter().take(RANKED_POLICY_COUNT).map(|&site| find_similar_sites(site, &actions)).collect();
     for group in groups {
         let find_median = |state, action| compute_median(group.iter().map(|&site| actions[site][(state, action)]));
-        candidates.push(fit_policy(&Matrix::from_fn(states.count_states(), action_ranges.len(), find_median)));
+        target_sets.push(Matrix::from_fn(states.count_states(), action_ranges.len(), find_median));
     }
+    let mut candidates = fit_policies(&target_sets);
     let fit_count = candidates.len();
     // Refusals cannot shorten a fit. If the gate passes none, the critics must improve the constant parent instead.
     if input.step_scale <= REPEATED_REFUSAL_STEP_SCALE {

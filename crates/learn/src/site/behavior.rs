@@ -12,7 +12,7 @@ use crate::training::{
     HUBER_LIMIT, TrainingOptions, compute_action_error, compute_actions, create_network, fit_ridge_regression,
     scale_learning_rate, take_rows,
 };
-use crate::upload::read_standard_deviation;
+use crate::upload::{MAX_LOG_DEVIATION, read_standard_deviation};
 
 /// The number of passes of behavior cloning, over which its learning rate falls linearly.
 const CLONING_PASS_COUNT: usize = 12;
@@ -38,24 +38,30 @@ pub fn fit_behavior_model(
     let columns = &transitions.columns;
     let hidden = if columns.disturbances.is_empty() { &[][..] } else { &columns.controlled };
     let hide_columns = |row: &mut [f32]| hidden.iter().for_each(|&column| row[column] = 0.0);
-    let mut observations = take_rows(&transitions.inputs, &order.rows, 0..columns.observation_count);
-    observations.iterate_rows_mut().for_each(hide_columns);
     let input_weights =
         network.get_architecture().iterate_layers().next().expect("a network has a layer").get_weight_range();
     network.get_parameters_mut()[input_weights].chunks_exact_mut(columns.observation_count).for_each(hide_columns);
 
-    let actions = take_rows(&transitions.inputs, &order.rows, columns.get_actions());
+    let visible: Vec<usize> = (0..columns.observation_count).filter(|column| !hidden.contains(column)).collect();
+    let mut selection = network.select_inputs(&visible);
+    // The wide rows are read in their own order, and only the narrow copies at random.
+    let indices: Vec<usize> = visible.iter().copied().chain(columns.get_actions()).collect();
+    let values = transitions.inputs.select_columns(&indices);
+    let [observations, actions] =
+        [0..visible.len(), visible.len()..indices.len()].map(|range| take_rows(&values, &order.rows, range));
+    drop(values);
     let draw_batch = |rows: &mut [usize]| order.draw_batch(rows, generator);
     // The natural gradient of the Gaussian negative log-likelihood, with the mean's part in standard deviations.
-    options.train_on_batches(&mut network, &observations, &actions, draw_batch, |row, output, gradient| {
+    options.train_on_batches(&mut selection, &observations, &actions, draw_batch, |row, output, gradient| {
         for (action, target) in actions.get_row(row).iter().enumerate() {
             let error =
                 ((output[action] - target) / read_standard_deviation(output, action)).clamp(-HUBER_LIMIT, HUBER_LIMIT);
-            let is_at_floor = output[columns.action_count + action].exp() < read_standard_deviation(output, action);
+            let is_at_floor = output[columns.action_count + action] < -MAX_LOG_DEVIATION;
             gradient[action] = error;
             gradient[columns.action_count + action] = (f32::from(!is_at_floor) - error * error) / HUBER_LIMIT;
         }
     });
+    network.assign_selection(&visible, &selection);
     network
 }
 

@@ -5,6 +5,7 @@
 
 use nalgebra::DMatrix;
 use pessimist_nn::{Architecture, Matrix, Mlp, are_all_finite};
+use pessimist_stats::multiply_by_transpose;
 use serde::{Deserialize, Serialize};
 
 use super::training_set::TrainingSet;
@@ -13,8 +14,8 @@ use crate::normalization::Normalization;
 use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
 use crate::training::{
-    HUBER_LIMIT, MAX_REGRESSION_ROW_COUNT, TrainingOptions, create_architecture, create_network, fit_ridge_regression,
-    take_rows,
+    HUBER_LIMIT, MAX_REGRESSION_ROW_COUNT, TrainingOptions, copy_samples, create_architecture, create_network,
+    fit_ridge_regression, take_rows,
 };
 
 /// The variance floor of the input whitening, which bounds its gain in the weakest directions.
@@ -202,11 +203,10 @@ pub fn compute_terminal_probability(logit: f32) -> f32 {
 /// slow to use such directions, and they hold the differences, such as a setpoint minus its sensor, that drive a plant.
 fn fit_whitening(inputs: &Matrix, variance_floor: f64) -> Mlp {
     let (width, stride) = (inputs.get_column_count(), inputs.get_row_count().div_ceil(MAX_REGRESSION_ROW_COUNT));
-    let samples = DMatrix::from_fn(width, inputs.get_row_count() / stride, |column, row| {
-        f64::from(inputs[(row * stride, column)])
-    });
+    let rows: Vec<usize> = (0..inputs.get_row_count() / stride).map(|index| index * stride).collect();
+    let samples = copy_samples(inputs, &rows, &[]);
     // The floor is added first, since the decomposition can give NaN for a matrix with many zero rows.
-    let covariance = &samples * samples.transpose() / samples.ncols() as f64;
+    let covariance = multiply_by_transpose(&samples, &samples) / samples.ncols() as f64;
     let mut spectrum = (covariance + DMatrix::identity(width, width) * variance_floor).symmetric_eigen();
     spectrum.eigenvalues.apply(|variance| *variance = ((1.0 + variance_floor) / variance.max(variance_floor)).sqrt());
     let parameters = spectrum.recompose().iter().map(|&value| value as f32).chain(vec![0.0; width]).collect();

@@ -42,9 +42,8 @@ impl Saturation {
     }
 }
 
-/// Returns the bounds of `observation`: a logged extreme that many rows share, or else the task's `limits`.
-fn find_bounds(transitions: &Transitions, observation: usize, limits: [f32; 2]) -> [f32; 2] {
-    let values: Vec<f32> = transitions.inputs.iterate_rows().map(|row| row[observation]).collect();
+/// Returns the bounds of an observation: an extreme that many of its `values` share, or else the task's `limits`.
+fn find_bounds(values: &[f32], limits: [f32; 2]) -> [f32; 2] {
     let extremes = [values.iter().copied().fold(f32::MAX, f32::min), values.iter().copied().fold(f32::MIN, f32::max)];
     let is_bound = |extreme: f32| values.iter().filter(|&&value| value == extreme).count() >= MIN_BOUND_ROW_COUNT;
     [0, 1].map(|side| if is_bound(extremes[side]) { extremes[side] } else { limits[side] })
@@ -55,8 +54,11 @@ fn find_bounds(transitions: &Transitions, observation: usize, limits: [f32; 2]) 
 pub fn apply_saturations(transitions: &mut Transitions, limits: &[[f32; 2]]) -> Vec<Saturation> {
     let columns = &transitions.columns.clone();
     let mut saturations = Vec::new();
+    // One pass over the wide rows, since each would otherwise be a cache miss for each observation.
+    let controlled_values = transitions.inputs.select_columns(&columns.controlled);
     for (outcome, &observation) in columns.controlled.iter().enumerate() {
-        let bounds = find_bounds(transitions, observation, limits[observation]);
+        let values: Vec<f32> = controlled_values.iterate_rows().map(|row| row[outcome]).collect();
+        let bounds = find_bounds(&values, limits[observation]);
         saturations.extend(
             (0..columns.action_count)
                 .filter_map(|action| fit_saturation(transitions, columns, bounds, outcome, action)),

@@ -5,13 +5,11 @@
 
 use pessimist_nn::{Matrix, Mlp, Policy};
 
-use super::feedback::Feedback;
-use super::network::{Regression, predict_rows};
+use super::feedback::FeedbackTest;
+use super::network::Regression;
 use super::sample::Sample;
 use crate::Error;
-use crate::statistics::{
-    add_scaled, compute_mean, compute_quantile, compute_standard_deviation, invert_scale, select_columns,
-};
+use crate::statistics::{add_scaled, compute_mean, compute_quantile, compute_standard_deviation, invert_scale};
 
 /// The hidden width of the baseline's networks.
 const WIDTH: usize = 32;
@@ -29,7 +27,7 @@ impl Baseline {
     pub fn from_sample(sample: &Sample) -> Result<Self, Error> {
         // Even a policy's rows that resemble the own controller's would pull the baseline further every run.
         let own_rows = sample.list_own_rows();
-        let sensor_fits = predict_sensors(sample, &own_rows);
+        let feedback_test = FeedbackTest::new(sample, predict_sensors(sample, &own_rows));
         let mut offsets = Matrix::create_zeros(sample.log.count_rows(), sample.log.action_count);
         let mut policies = Vec::new();
         for action in 0..sample.log.action_count {
@@ -41,7 +39,7 @@ impl Baseline {
             let mut fit = ActionFit { sample, targets, rows, columns, autocorrelation: 0.0 };
             let (mut network, mut residuals) = fit.fit_network();
             let action_fits: Vec<f32> = (0..values.len()).map(|row| fit.targets[(row, 0)] - residuals[row]).collect();
-            let feedback = Feedback::select_terms(sample, fit.targets.as_slice(), &action_fits, &sensor_fits);
+            let feedback = feedback_test.select_terms(fit.targets.as_slice(), &action_fits);
             fit.columns.extend(&feedback.observations);
             fit.autocorrelation = feedback.autocorrelation;
             if !feedback.observations.is_empty() {
@@ -72,12 +70,14 @@ struct ActionFit<'a> {
 impl ActionFit<'_> {
     fn fit_network(&self) -> (Mlp, Vec<f32>) {
         let Self { targets, rows, autocorrelation, .. } = self;
-        let inputs = &mask_states(self.sample, &self.columns);
-        let autocorrelation = *autocorrelation;
-        let network =
-            Regression { inputs, targets, rows, width: WIDTH, step_count: STEP_COUNT, autocorrelation }.fit_network();
+        let mut columns = self.columns.clone();
+        columns.sort_unstable();
+        columns.dedup();
+        let (inputs, autocorrelation) = (&self.sample.states.select_columns(&columns), *autocorrelation);
+        let network = Regression { inputs, targets, rows, width: WIDTH, step_count: STEP_COUNT, autocorrelation }
+            .fit_selected_inputs(self.sample.log.observation_count, &columns);
         let mut residuals = targets.as_slice().to_vec();
-        add_scaled(&mut residuals, -1.0, predict_rows(&network, inputs).as_slice());
+        add_scaled(&mut residuals, -1.0, network.select_inputs(&columns).predict_rows(inputs).as_slice());
         (network, residuals)
     }
 
@@ -92,21 +92,13 @@ impl ActionFit<'_> {
     }
 }
 
-fn mask_states(sample: &Sample, columns: &[usize]) -> Matrix {
-    let mut states = Matrix::create_zeros(sample.log.count_rows(), sample.log.observation_count);
-    for (masked, state) in states.iterate_rows_mut().zip(sample.states.iterate_rows()) {
-        columns.iter().for_each(|&column| masked[column] = state[column]);
-    }
-    states
-}
-
 /// Predicts the controlled observations from the disturbances. The result has no column unless there are both.
 fn predict_sensors(sample: &Sample, rows: &[usize]) -> Matrix {
     if sample.disturbances.is_empty() || sample.controlled.is_empty() {
         return Matrix::default();
     }
-    let (inputs, targets) = (&sample.copy_contexts(), &select_columns(&sample.states, &sample.controlled));
+    let (inputs, targets) = (&sample.copy_contexts(), &sample.states.select_columns(&sample.controlled));
     let regression =
         Regression { inputs, targets, rows, width: WIDTH, step_count: STEP_COUNT / 4, autocorrelation: 0.0 };
-    predict_rows(&regression.fit_network(), inputs)
+    regression.fit_network().predict_rows(inputs)
 }

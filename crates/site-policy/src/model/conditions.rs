@@ -173,13 +173,14 @@ fn list_sensor_bounds(
         let logged = log.constraints.iter().find(|logged| logged.name == declared.name)?;
         Some((sensor, [-logged.min, logged.max]))
     });
-    let mut bounds = Vec::new();
+    let segment_ends: Vec<usize> = rows.iter().map(|&row| log.find_segment(row).end_row).collect();
+    let (block_step_count, mut bounds) = (sample.count_block_steps(), Vec::new());
     for (sensor, declared_bounds) in observations.chain(constraints) {
         for (sign, declared) in SIGNS.into_iter().zip(declared_bounds) {
             let step_count = 1 + usize::from(declared.is_finite()) * (LOOKAHEAD * sample.horizon) as usize;
-            let find_peak = |&row: &usize| {
-                let later_rows = (row..log.find_segment(row).end_row).take(step_count);
-                let later_rows = later_rows.step_by(sample.count_block_steps());
+            let find_peak = |(&row, &segment_end): (&usize, &usize)| {
+                let end_row = segment_end.min(row + step_count);
+                let later_rows = (0..).map(|block| row + block * block_step_count).take_while(|&row| row < end_row);
                 later_rows.map(|row| sign * baseline_outcomes[(row, 1 + sensor)]).fold(f32::MIN, f32::max)
             };
             let values: Vec<f32> = rows.iter().map(|&row| sign * logged_outcomes[(row, 1 + sensor)]).collect();
@@ -191,7 +192,7 @@ fn list_sensor_bounds(
                 logged,
                 declared,
                 scale,
-                peaks: rows.iter().map(find_peak).collect(),
+                peaks: rows.iter().zip(&segment_ends).map(find_peak).collect(),
             });
         }
     }

@@ -8,15 +8,15 @@ use nalgebra::{DMatrix, DVector};
 use pessimist_nn::Matrix;
 
 use super::features::{LAG_COUNT, LagFilter};
-use super::network::{Regression, predict_rows};
+use super::network::Regression;
 use super::sample::Sample;
 use super::shrinkage::Shrinkage;
 use crate::affine::{AffineMap, CLUSTER_COUNT};
 use crate::jackknife::Jackknife;
 use crate::statistics::{
-    add_scaled, compute_cross_products, compute_dot_product, compute_mean, compute_quantile, compute_residuals,
-    compute_standard_deviation, copy_column, invert_scale, multiply_matrices, select_columns, select_rows,
-    solve_normal_equations, standardize_columns,
+    add_scaled, compute_dot_product, compute_mean, compute_normal_equations, compute_quantile, compute_residuals,
+    compute_standard_deviation, copy_column, invert_scale, multiply_matrices, select_rows, solve_normal_equations,
+    standardize_columns,
 };
 
 /// The number of periods that the jackknife leaves out in turn.
@@ -71,7 +71,7 @@ impl Effects {
             let levels = Matrix::from_fn(rows.len(), 1, |index, _| features[(rows[index], feature_count)]);
             let [features, targets] =
                 [&features, &targets].map(|matrix| compute_residuals(&levels, &select_rows(matrix, &rows)));
-            (compute_cross_products(&features, &features), compute_cross_products(&features, &targets))
+            compute_normal_equations(&features, &targets)
         };
         let periods: Vec<_> = (0..PERIOD_COUNT).map(compute_moments).collect();
         let total = periods.iter().cloned().reduce(|sum, period| (sum.0 + period.0, sum.1 + period.1));
@@ -195,11 +195,12 @@ impl Effects {
     /// Subtracts each outcome's predicted value without offsets. The network is trained with the offsets as inputs, so
     /// that it does not attribute a long-held offset's effect to the weather of those days.
     fn subtract_disturbance_effects(&self, sample: &Sample, offsets: &Matrix, mut outcomes: Matrix) -> Matrix {
-        let disturbances = select_columns(&sample.states, &sample.disturbances);
+        let disturbances = sample.states.select_columns(&sample.disturbances);
         let [recent, earlier] = [0.1, 0.5].map(|fraction| sample.smooth_rows(&disturbances, fraction * sample.horizon));
         let held_offsets = sample.smooth_rows(offsets, sample.horizon / 8.0);
         let successors = list_successors(sample);
-        let (offset_count, mut values) = (2 * self.filters.len(), Vec::new());
+        let offset_count = 2 * self.filters.len();
+        let mut values = Vec::with_capacity(successors.len() * (offset_count + 4 * sample.disturbances.len()));
         for (row, &successor) in successors.iter().enumerate() {
             for (action, filter) in self.filters.iter().enumerate() {
                 values
@@ -218,7 +219,7 @@ impl Effects {
             Regression { inputs: &inputs, targets: &outcomes, rows, width: 64, step_count: 5000, autocorrelation: 0.0 }
                 .fit_network();
         inputs.iterate_rows_mut().for_each(|row| row[..offset_count].fill(0.0));
-        for (row, predictions) in outcomes.iterate_rows_mut().zip(predict_rows(&network, &inputs).iterate_rows()) {
+        for (row, predictions) in outcomes.iterate_rows_mut().zip(network.predict_rows(&inputs).iterate_rows()) {
             for ((value, prediction), scale) in row.iter_mut().zip(predictions).zip(&scales) {
                 *value = (*value - prediction) * scale;
             }

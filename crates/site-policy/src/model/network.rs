@@ -2,7 +2,6 @@
 
 use pessimist_nn::{Adam, Architecture, Matrix, Mlp, Tape};
 use rand::rngs::ChaCha8Rng;
-use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 /// The number of rows in a minibatch.
@@ -26,27 +25,52 @@ pub struct Regression<'a> {
 
 impl Regression<'_> {
     pub fn fit_network(&self) -> Mlp {
+        let input_count = self.inputs.get_column_count();
+        self.fit_selected_inputs(input_count, &(0..input_count).collect::<Vec<_>>())
+    }
+
+    /// Returns a network of `input_count` inputs. `self.inputs` holds those at the ascending `indices`, and the others are 0.
+    pub fn fit_selected_inputs(&self, input_count: usize, indices: &[usize]) -> Mlp {
         let generator = &mut ChaCha8Rng::seed_from_u64(0);
-        let (input_count, output_count) = (self.inputs.get_column_count(), self.targets.get_column_count());
-        let architecture = Architecture::new(input_count, &[self.width; 2], output_count);
+        let architecture = Architecture::new(input_count, &[self.width; 2], self.targets.get_column_count());
         let first_biases = architecture.iterate_layers().next().expect("there are three layers").get_bias_range();
         let mut network = Mlp::new(architecture, generator).expect("the widths are positive");
         // With zero biases, every unit would have its kink at the mean input.
         network.get_parameters_mut()[first_biases].fill_with(|| generator.random_range(-1.0..1.0));
         network.scale_output_layer(0.0);
+        let mut selection = network.select_inputs(indices);
+        self.train_network(&mut selection, generator);
+        network.assign_selection(indices, &selection);
+        network
+    }
+
+    /// Draws a minibatch, and starts loading its rows into the cache.
+    fn draw_batch(&self, generator: &mut ChaCha8Rng) -> [usize; BATCH_SIZE] {
+        // All indices are drawn before any is read, so that the cache misses overlap.
+        let indices = [(); BATCH_SIZE].map(|()| generator.random_range(..self.rows.len()));
+        let get_row = |index: usize| match self.autocorrelation > 0.0 {
+            true => self.rows[indices[index & !1]] + index % 2,
+            false => self.rows[indices[index]],
+        };
+        let rows = std::array::from_fn(get_row);
+        self.inputs.prefetch_rows(&rows);
+        self.targets.prefetch_rows(&rows);
+        rows
+    }
+
+    fn train_network(&self, network: &mut Mlp, generator: &mut ChaCha8Rng) {
         let mut gradient = vec![0.0; network.get_parameters().len()];
         let (mut optimizer, mut tape) = (Adam::new(gradient.len(), LEARNING_RATE), Tape::default());
         let (mut batch, mut errors) = (Matrix::default(), Matrix::default());
-        let mut rows = [0; BATCH_SIZE];
+        let mut next_rows = None;
         let is_paired = self.autocorrelation > 0.0;
         for step in 0..self.step_count.min(self.rows.len()) {
-            for index in 0..BATCH_SIZE {
-                let row = *self.rows.choose(generator).expect("there is a row for each step");
-                rows[index] = if is_paired && index % 2 == 1 { rows[index - 1] + 1 } else { row };
-            }
-            batch.gather_rows(self.inputs, &rows, input_count);
+            // Each minibatch is drawn one step early, so that its rows reach the cache during that step.
+            let rows = next_rows.unwrap_or_else(|| self.draw_batch(generator));
+            batch.copy_rows(self.inputs, &rows, self.inputs.get_column_count());
+            errors.copy_rows(self.targets, &rows, self.targets.get_column_count());
+            next_rows = Some(self.draw_batch(generator));
             let outputs = network.run_forward(&batch, &mut tape);
-            errors.gather_rows(self.targets, &rows, output_count);
             errors
                 .as_mut_slice()
                 .iter_mut()
@@ -62,16 +86,5 @@ impl Regression<'_> {
             optimizer.learning_rate = LEARNING_RATE * (1.0 - progress).min((step + 1) as f32 / 30.0);
             optimizer.apply_gradient(network.get_parameters_mut(), &gradient);
         }
-        network
     }
-}
-
-/// Predicts in chunks, so that the hidden layers' memory does not grow with the rows.
-pub fn predict_rows(network: &Mlp, inputs: &Matrix) -> Matrix {
-    let (width, mut tape, mut outputs) = (inputs.get_column_count(), Tape::default(), Vec::new());
-    for values in inputs.as_slice().chunks(1024 * width) {
-        let chunk = Matrix::from_slice(values.len() / width, width, values);
-        outputs.extend_from_slice(network.predict_output(&chunk, &mut tape).as_slice());
-    }
-    Matrix::from_vec(inputs.get_row_count(), network.get_architecture().output_width, outputs)
 }

@@ -8,7 +8,7 @@ use pessimist_task::{Log, Role, Task};
 
 use super::roles::assign_roles;
 use super::windows::select_windows;
-use crate::statistics::{compute_correlation, compute_mean, select_columns, standardize_columns};
+use crate::statistics::{compute_correlation, compute_mean, standardize_columns};
 use crate::{Error, check_shape};
 
 /// The correlation between an action and an observation's change that an integrator needs.
@@ -83,7 +83,7 @@ impl Sample {
     }
 
     pub fn copy_contexts(&self) -> Matrix {
-        select_columns(&self.states, self.get_context_indices())
+        self.states.select_columns(self.get_context_indices())
     }
 
     pub fn copy_action(&self, action: usize) -> Vec<f32> {

@@ -11,7 +11,7 @@ use crate::affine::AffineMap;
 use crate::policy::StateTests;
 use crate::statistics::{
     compute_correlation, compute_mean, compute_quantile, compute_slope, copy_column, fit_least_squares, invert_scale,
-    select_columns, select_rows,
+    select_rows,
 };
 
 /// The fraction of the logged rows beyond each end of a test's range, before it is widened.
@@ -145,8 +145,7 @@ fn fit_state_tests(sample: &Sample) -> StateTests {
         map.weights[index * 2 * count + index] = 1.0;
         map.weights[index * 2 * count + count + index] = 1.0;
         let others: Vec<usize> = sample.get_context_indices().iter().copied().filter(|&other| other != index).collect();
-        let coefficients =
-            fit_least_squares(&select_columns(&states, &others), &select_columns(&states, &[index]), 1e-3);
+        let coefficients = fit_least_squares(&states.select_columns(&others), &states.select_columns(&[index]), 1e-3);
         for (other, coefficient) in others.iter().zip(coefficients.as_slice()) {
             map.weights[other * 2 * count + count + index] = -coefficient;
         }

@@ -10,9 +10,7 @@ use super::baseline::Baseline;
 use super::sample::Sample;
 use super::windows::select_windows;
 use crate::Error;
-use crate::statistics::{
-    compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column, select_columns,
-};
+use crate::statistics::{compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column};
 
 /// The least size of a usable offset, in standard deviations of the action. It is above the baseline's error.
 const MIN_OFFSET_DEVIATIONS: f32 = 0.05;
@@ -71,7 +69,7 @@ pub fn summarize_offsets(sample: &Sample, offsets: &Matrix) -> Vec<Variation> {
         compute_quantile(blocks[block].clone().map(|row| offsets[(row, action)]), 0.5)
     });
     // A controller that follows a filtered disturbance is deterministic too.
-    let disturbances = select_columns(&sample.states, &sample.disturbances);
+    let disturbances = sample.states.select_columns(&sample.disturbances);
     let history = [0.0, 0.1, 1.0].map(|fraction| sample.smooth_rows(&disturbances, fraction * sample.horizon));
     let features = Matrix::from_fn(blocks.len(), 3 * sample.disturbances.len(), |block, column| {
         compute_mean(blocks[block].clone().map(|row| history[column % 3][(row, column / 3)]))

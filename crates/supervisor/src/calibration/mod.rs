@@ -203,8 +203,12 @@ fn find_central_range(values: &[f64], tail: f64) -> [f64; 2] {
 fn describe_sensors(task: &Task, log: &Log, disturbances: &[usize], steps_per_hour: f64) -> Vec<Option<SensorProfile>> {
     let rows = get_recent_rows(log);
     let observations = (0..log.observation_count).map(|index| {
-        let values: Vec<_> = rows.clone().map(|row| log.get_observation(row)[index].into()).collect();
-        SensorProfile::from_values(disturbances.contains(&index).then_some(&values)?, true, steps_per_hour)
+        let values = rows.clone().map(|row| log.get_observation(row)[index].into());
+        SensorProfile::from_values(
+            &disturbances.contains(&index).then(|| values.collect::<Vec<_>>())?,
+            true,
+            steps_per_hour,
+        )
     });
     let constraints = task.constraints.iter().map(|constraint| {
         let logged = log.constraints.iter().find(|logged| logged.name == constraint.name)?;

@@ -144,18 +144,25 @@ impl CostReference {
         let hours = log.segments.iter().flat_map(list_hours).rev();
         let hours = hours.filter(|&start| !is_plausible[start..start + hour_step_count].contains(&false));
         let hours: Vec<_> = hours.take(RECENT_ROW_COUNT / hour_step_count).collect();
-        reference.fit_storage_values(log, rewards, &hours, hour_step_count, partition_observations(scales).1);
+        let predict_row = |row: usize| reference.predict_reward(log.get_observation(row));
+        let predictions: Vec<_> =
+            hours.iter().flat_map(|&start| start..start + hour_step_count).map(predict_row).collect();
+        let hours: Vec<_> = hours.into_iter().zip(predictions.chunks(hour_step_count)).collect();
+        reference.fit_storage_values(log, &hours, partition_observations(scales).1);
 
-        let compute_residual = |row: usize| {
-            reference.compute_residual([row, row + 1].map(|row| log.get_observation(row)), rewards[row].into())
+        let compare_row = |row: usize, prediction: f64| {
+            let states = [row, row + 1].map(|row| log.get_observation(row));
+            reference.compare_prediction(prediction, states, rewards[row].into())
         };
+        let compute_residual = |row: usize| compare_row(row, reference.predict_reward(log.get_observation(row)));
         let compute_loss = |start: usize| {
             Residual::compute_mean(&(start..start + step_count).map(compute_residual).collect::<Vec<_>>()).relative_loss
         };
-        let hourly_losses: Vec<_> = hours
-            .iter()
-            .map(|&start| compute_mean((start..start + hour_step_count).step_by(step_count).map(compute_loss)))
-            .collect();
+        let compute_hourly_loss = |&(start, predictions): &(usize, &[f64])| {
+            let residuals: Vec<_> = (start..).zip(predictions).map(|(row, &value)| compare_row(row, value)).collect();
+            compute_mean(residuals.chunks(step_count).map(|window| Residual::compute_mean(window).relative_loss))
+        };
+        let hourly_losses: Vec<_> = hours.iter().map(compute_hourly_loss).collect();
         let deviations = hourly_losses.chunks(HOURS_PER_DAY as usize).flat_map(|day| {
             let median = compute_quantile(day.iter().copied(), 0.5);
             day.iter().map(move |loss| (loss - median).abs())
@@ -183,19 +190,14 @@ impl CostReference {
     }
 
     /// Regresses the change of the residual from hour to hour, which a lasting saving does not affect.
-    fn fit_storage_values(
-        &mut self,
-        log: &Log,
-        rewards: &[f32],
-        hours: &[usize],
-        hour_step_count: usize,
-        controlled: Vec<usize>,
-    ) {
-        let describe_hour = |&start: &usize| {
-            let [first, last] = [start, start + hour_step_count].map(|row| log.get_observation(row));
-            let compute_residual = |row| f64::from(rewards[row]) - self.predict_reward(log.get_observation(row));
+    /// `hours` holds the first row of each hour, and the predicted rewards of its rows.
+    fn fit_storage_values(&mut self, log: &Log, hours: &[(usize, &[f64])], controlled: Vec<usize>) {
+        let describe_hour = |&(start, predictions): &(usize, &[f64])| {
+            let [first, last] = [start, start + predictions.len()].map(|row| log.get_observation(row));
+            let residuals =
+                log.rewards[start..].iter().zip(predictions).map(|(&reward, value)| f64::from(reward) - value);
             let changes: Vec<_> = controlled.iter().map(|&index| f64::from(last[index] - first[index])).collect();
-            (changes, (start..start + hour_step_count).map(compute_residual).sum::<f64>())
+            (changes, residuals.sum::<f64>())
         };
         let examples: Vec<_> = hours.iter().map(describe_hour).collect();
         let differences = examples.windows(2).map(|pair| {
@@ -218,8 +220,11 @@ impl CostReference {
     }
 
     /// `states` are the observations before and after the step that earned `reward`.
-    pub fn compute_residual(&self, [state, next_state]: [&[f32]; 2], reward: f64) -> Residual {
-        let prediction = self.predict_reward(state);
+    pub fn compute_residual(&self, states: [&[f32]; 2], reward: f64) -> Residual {
+        self.compare_prediction(self.predict_reward(states[0]), states, reward)
+    }
+
+    fn compare_prediction(&self, prediction: f64, [state, next_state]: [&[f32]; 2], reward: f64) -> Residual {
         let stored: f64 =
             self.storage_values.iter().map(|&(index, value)| value * f64::from(next_state[index] - state[index])).sum();
         let cost = prediction.abs().max(MIN_RELATIVE_COST * self.mean_cost);
