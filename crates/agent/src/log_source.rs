@@ -12,6 +12,7 @@ use pessimist_task::disclosure::clip_selective_columns;
 use pessimist_task::{Log, Task};
 use pessimist_types::SiteId;
 
+use crate::allocator::release_freed_memory;
 use crate::background::Problem;
 use crate::log_analysis::{LogAnalysis, check_advice_states, check_transition_count};
 use crate::log_paths::check_log_paths;
@@ -147,6 +148,8 @@ impl LogSource {
         let (mut log, report) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
         report.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.message));
         clip_selective_columns(task, &mut log);
+        // The analysis cannot reuse all of the import's freed buffers, which would add to the peak of a large log.
+        release_freed_memory();
         Ok(log)
     }
 

@@ -19,7 +19,11 @@ pub(crate) fn fit_robustly(examples: impl Iterator<Item = (Vec<f64>, f64)>) -> V
 /// [`fit_robustly`], where the features from `detail_index` on are shrunk strongly.
 pub(crate) fn fit_with_details(examples: impl Iterator<Item = (Vec<f64>, f64)>, detail_index: usize) -> Vec<f64> {
     let (mut values, mut targets) = (Vec::new(), Vec::new());
+    let min_example_count = examples.size_hint().0;
     for (features, target) in examples {
+        if values.is_empty() {
+            values.reserve(min_example_count * features.len());
+        }
         values.extend(features);
         targets.push(target);
     }

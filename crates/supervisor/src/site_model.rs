@@ -53,7 +53,7 @@ fn fit_own_rows(
     };
     let is_own_row = |series: &str, time: i64| find_source(series, time) == ActionSource::OwnController;
     let mut model = SiteModel::from_trial_log(task, log, &find_source)?;
-    let mut own_rows = Vec::new();
+    let mut own_rows = Vec::with_capacity(log.count_rows());
     for segment in &log.segments {
         let rows = segment.start_row..segment.end_row - 1;
         own_rows.extend(rows.filter(|&row| {

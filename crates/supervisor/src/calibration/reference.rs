@@ -75,7 +75,11 @@ impl Residual {
 
 /// Returns the first row of each run of `step_count` consecutive `rows`.
 fn list_window_starts(rows: &[usize], step_count: usize) -> Vec<usize> {
-    rows.windows(step_count).filter(|rows| rows[step_count - 1] - rows[0] < step_count).map(|rows| rows[0]).collect()
+    let mut starts = Vec::with_capacity(rows.len());
+    starts.extend(
+        rows.windows(step_count).filter(|rows| rows[step_count - 1] - rows[0] < step_count).map(|rows| rows[0]),
+    );
+    starts
 }
 
 fn compute_mean_reward(rewards: &[f32], start_row: usize, step_count: usize) -> f64 {
@@ -111,16 +115,21 @@ impl CostReference {
         let hour_step_count = steps_per_hour as usize;
         let rewards = &log.rewards;
         let is_plausible = mark_plausible_rows(rewards, hour_step_count);
-        let own_rows: &[_] = &own_rows.iter().copied().filter(|&row| is_plausible[row]).collect::<Vec<_>>();
-        let hour_starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
+        let mut own_rows = own_rows.to_vec();
+        own_rows.retain(|&row| is_plausible[row]);
+        let hour_starts = subsample_rows(&list_window_starts(&own_rows, hour_step_count));
         let hourly_rewards = hour_starts.iter().map(|&start| &log.rewards[start..start + hour_step_count]);
         let window_step_count = has_stepwise_rewards(hourly_rewards).then_some(hour_step_count);
         let step_count = window_step_count.unwrap_or(1);
-        let starts = list_window_starts(own_rows, step_count);
+        let starts = list_window_starts(&own_rows, step_count);
         let get_example = |start: usize| {
             (log.get_observation(start + step_count / 2), compute_mean_reward(rewards, start, step_count))
         };
         let examples: Vec<_> = subsample_rows(&starts).into_iter().map(get_example).collect();
+        // The bias needs only the newest rows. The indexes of a long log would add to the regression's peak memory.
+        let day_step_count = HOURS_PER_DAY as usize * hour_step_count;
+        let [own_rows, starts] =
+            [own_rows, starts].map(|rows| rows[rows.len().saturating_sub(2 * day_step_count)..].to_vec());
         let mean_cost =
             Some(compute_mean(examples.iter().map(|example| example.1.abs()))).filter(|&cost| cost > 0.0)?;
         let covariates = Covariates::new(&examples, scales);
@@ -171,7 +180,6 @@ impl CostReference {
         let daily_losses: Vec<_> =
             hourly_losses.chunks(HOURS_PER_DAY as usize).map(|day| compute_mean(day.iter().copied())).collect();
         let daily_error = compute_quantile(daily_losses.windows(2).map(|days| (days[1] - days[0]).abs()), 0.5);
-        let day_step_count = HOURS_PER_DAY as usize * hour_step_count;
         // The errors of a meter's readings cancel in a window's mean, but they are too skewed for a median of steps.
         let compute_median_of_means = |row_count: usize, window_row_count: usize| {
             let residuals: Vec<_> = own_rows.iter().rev().take(row_count).copied().map(compute_residual).collect();
