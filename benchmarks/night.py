@@ -19,6 +19,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet
 
+from tools.harness.first_round import measure_first_round, sample_cpu
 from tools.harness.ledger import check_ledger
 
 SAMPLE_INTERVAL_SECONDS = 1.0
@@ -90,13 +91,19 @@ def kill_leader_if_due(binary: Path, output: Path, round_number: int) -> bool:
 
 
 def measure_night(
-    binary: Path, fleet: Path, output: Path, local_arguments: list[str], kill_round: int | None
+    binary: Path,
+    fleet: Path,
+    output: Path,
+    local_arguments: list[str],
+    kill_round: int | None,
+    show_phases: bool = False,
 ) -> dict[str, float]:
-    peak_bytes = {"replica": 0, "site": 0}
+    peak_bytes, cpu_samples = {"replica": 0, "site": 0}, []
     started_at, earlier_cpu_seconds = time.monotonic(), get_child_cpu_seconds()
     command = [str(binary), "local", str(fleet), "--output", str(output), *local_arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         while process.poll() is None:
+            cpu_samples.append(sample_cpu())
             for key, peak in peak_bytes.items():
                 peak_bytes[key] = max([peak, *list_peak_bytes(output / "cluster.json", f"{key}s")])
             if kill_round is not None and kill_leader_if_due(binary, output, kill_round):
@@ -108,6 +115,8 @@ def measure_night(
     if kill_round is not None:
         raise SystemExit(f"the night ended before the leader could be killed in round {kill_round}")
     wall_seconds = time.monotonic() - started_at
+    if show_phases:
+        print(json.dumps(measure_first_round(output, cpu_samples)), flush=True)
     summary = json.loads((output / "summary.json").read_text())
     uploads = json.loads((output / "ledger.json").read_text())["uploads"]
     return {
@@ -136,6 +145,7 @@ def main() -> None:
     group.add_argument("--added-days", type=int, help="run a night without the last days first, then the following one")
     group.add_argument("--arithmetic", action="store_true", help="also time the same night in `pessimist compare`")
     parser.add_argument("--kill-leader-in-round", type=int, metavar="ROUND", help="send SIGKILL during its uploads")
+    parser.add_argument("--phases", action="store_true", help="also print a line on the phases of the first round")
     arguments, local_arguments = parser.parse_known_args()
     binary, evaluator = arguments.binary.absolute(), (arguments.evaluator or arguments.binary).absolute()
     fleet = arguments.fleet.resolve()
@@ -143,7 +153,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         output = Path(directory)
         for task_directory in [*earlier_fleets, fleet]:
-            results = measure_night(binary, task_directory, output, local_arguments, arguments.kill_leader_in_round)
+            results = measure_night(
+                binary, task_directory, output, local_arguments, arguments.kill_leader_in_round, arguments.phases
+            )
             results |= measure_quality(evaluator, fleet, output)
             if arguments.arithmetic:
                 cpu_seconds = measure_arithmetic(binary, fleet, local_arguments)
