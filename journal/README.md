@@ -110,6 +110,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [ensemble-merge](decisions/learner/ensemble-merge.md): The merge: probes, weights, the bound and the step
 - [experiment-controls](decisions/learner/experiment-controls.md): The controls of `pessimist compare`
 - [field-form](decisions/learner/field-form.md): The field form
+- [first-round-cost](decisions/learner/first-round-cost.md): The cost of a site's first round
 - [generalisation](decisions/learner/generalisation.md): Generalisation to other simulators
 - [independent-simulator](decisions/learner/independent-simulator.md): An independent simulator
 - [learner-bias](decisions/learner/learner-bias.md): Where the learner's bias came from
@@ -143,6 +144,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [ci-time](measurements/ci-time.md): The time of CI
 - [figures-of-0-4-0](measurements/figures-of-0-4-0.md): The figures of 0.4.0
 - [figures-of-earlier-builds](measurements/figures-of-earlier-builds.md): Figures of earlier builds
+- [first-round](measurements/first-round.md): Where the first round of 120 sites goes
 - [frozen-sensor-table](measurements/frozen-sensor-table.md): Measuring the check for frozen sensors
 - [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night

@@ -74,12 +74,13 @@ pub struct TrainingOptions<'a> {
     pub learning_rate: f32,
     /// Decoupled from the gradient, as in AdamW. The output's bias does not decay.
     pub weight_decay: f32,
+    pub precision: Precision,
     pub should_stop: &'a dyn Fn() -> bool,
 }
 
 impl TrainingOptions<'_> {
     pub fn new(step_count: usize, learning_rate: f32) -> Self {
-        Self { step_count, learning_rate, weight_decay: 0.0, should_stop: &|| false }
+        Self { step_count, learning_rate, weight_decay: 0.0, precision: Precision::Bf16, should_stop: &|| false }
     }
 
     /// Returns the options of a small network's only fit. A small log gets fewer steps, against overfitting.
@@ -110,7 +111,7 @@ impl TrainingOptions<'_> {
         mut draw_rows: impl FnMut(&mut [usize]),
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
-        let mut trainer = create_trainer(network.get_architecture(), Precision::Bf16, count_threads());
+        let mut trainer = create_trainer(network.get_architecture(), self.precision, count_threads());
         let mut batch = Matrix::create_zeros(BATCH_SIZE, inputs.get_column_count());
         let mut output_gradient = Matrix::create_zeros(BATCH_SIZE, network.get_architecture().output_width);
         // Each minibatch is drawn one step early, so that its rows reach the cache during that step.

@@ -12,6 +12,9 @@ so that a small change of an input is not rounded away, and so do the last layer
 normalization. Operands are packed on each pass. Term `t` is paired with term `t + half`, not with its neighbor, so one
 elementwise routine packs weights, activations and deltas for all three products.
 
+Two extensions came [later](first-round-cost.md): the weight gradient of every layer with at least 16 inputs and 32 outputs, and the first layer
+of the dynamics model during its training, whose inputs are whitened (`Precision::Bf16Inputs`).
+
 ## Accuracy
 
 `cargo run --release -p pessimist-nn --example benchmark -- fit --step-count 6000 --widths 64,64 [--silu] [--bf16]` fits a

@@ -1,6 +1,6 @@
 //! Fits a site's behavior and dynamics models, in two stages: pretraining and fine-tuning.
 
-use pessimist_nn::{Matrix, Mlp};
+use pessimist_nn::{Matrix, Mlp, Precision};
 use pessimist_task::{Log, Role};
 
 use super::Site;
@@ -77,7 +77,10 @@ impl Fitter<'_> {
     fn get_dynamics_options(&self, rate_factor: f32) -> TrainingOptions<'static> {
         let max_step_count = (self.order.rows.len() / MIN_ROWS_PER_STEP).max(100);
         let step_count = DYNAMICS_STEP_FACTOR * self.site.settings.dynamics_step_count.min(max_step_count);
-        TrainingOptions::new(step_count, rate_factor * LEARNING_RATE)
+        TrainingOptions {
+            precision: Precision::Bf16Inputs,
+            ..TrainingOptions::new(step_count, rate_factor * LEARNING_RATE)
+        }
     }
 }
 

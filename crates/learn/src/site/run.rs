@@ -190,12 +190,9 @@ impl Run {
         // returns. Then improve that policy.
         let anchored = model.is_relative().then(|| add_networks(&policy, &state.deviation));
         let environment = self.create_policy_environment(site, model, anchored.as_ref().unwrap_or(&policy), position);
-        let options = TrainingOptions {
-            step_count: settings.critic_step_count,
-            learning_rate: LEARNING_RATE * position.get_decay(FINAL_CRITIC_FACTOR),
-            weight_decay: 0.0,
-            should_stop,
-        };
+        let learning_rate = LEARNING_RATE * position.get_decay(FINAL_CRITIC_FACTOR);
+        let options =
+            TrainingOptions { should_stop, ..TrainingOptions::new(settings.critic_step_count, learning_rate) };
         let mut critic = state.critic.clone();
         let (targets, critic_loss) = critic.continue_training(&environment, options, generator);
         let deviation = (model.is_relative())

@@ -97,6 +97,18 @@ pub struct Bf16Kernels {
     /// Rounds `low[i]` and `high[i]` into `packed[i]`. A `high` that is shorter than `low` is extended with zeros.
     pub pack_pairs: fn(low: &[f32], high: &[f32], packed: &mut [f32]),
     pub compute_product: fn(Product),
+    /// The kernels for panels of 1 to 4 times [`BF16_LANE_COUNT`] lanes.
+    pub panels_by_width: &'static [PanelKernels; 4],
+}
+
+/// The number of lanes in a vector of the BF16 kernels.
+pub const BF16_LANE_COUNT: usize = 16;
+
+/// The transposition and the BF16 product for panels of one width.
+#[derive(Clone, Copy, Debug)]
+pub struct PanelKernels {
+    pub load_panel: fn(samples: &[f32], panel: &mut [f32]),
+    pub compute_product: fn(Product),
 }
 
 impl Kernels {

@@ -6,7 +6,7 @@ use std::ops::{Add, Div, Mul, Sub};
 use bytemuck::{Pod, Zeroable, cast};
 
 use super::vector::Vector;
-use super::{Bf16Kernels, InstructionSet, Kernels, product};
+use super::{Bf16Kernels, InstructionSet, Kernels, PanelKernels, product, transpose};
 
 pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
     let has_avx2 = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma");
@@ -19,10 +19,25 @@ pub fn find_kernels(instruction_set: InstructionSet) -> Option<Kernels> {
             ..Kernels::new::<Avx512<false>, 4, 4>()
         }),
         InstructionSet::Avx512Bf16 if has_bf16 => {
-            let bf16 = Bf16Kernels { pack_pairs, compute_product: product::compute_product::<Avx512<true>, 4> };
+            let compute_product = BF16_PANEL_KERNELS[3].compute_product;
+            let bf16 = Bf16Kernels { pack_pairs, compute_product, panels_by_width: &BF16_PANEL_KERNELS };
             Some(Kernels { bf16: Some(bf16), ..find_kernels(InstructionSet::Avx512)? })
         }
         _ => None,
+    }
+}
+
+const BF16_PANEL_KERNELS: [PanelKernels; 4] = [
+    create_panel_kernels::<1>(),
+    create_panel_kernels::<2>(),
+    create_panel_kernels::<3>(),
+    create_panel_kernels::<4>(),
+];
+
+const fn create_panel_kernels<const N: usize>() -> PanelKernels {
+    PanelKernels {
+        load_panel: transpose::load_panel::<Avx512<false>, N>,
+        compute_product: product::compute_product::<Avx512<true>, N>,
     }
 }
 

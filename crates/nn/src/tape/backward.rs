@@ -38,7 +38,7 @@ impl Tape {
         if let Some(input_gradient) = &mut input_gradient {
             input_gradient.set_shape(row_count, architecture.input_width);
         }
-        self.packed.pack_weights(&self.layouts, parameters, Direction::Backward);
+        self.packed.pack_weights(&self.layouts, usize::from(input_gradient.is_none()), parameters, Direction::Backward);
 
         let panel_width = self.kernels.panel_width;
         let (panel_count, group_length) = (row_count.div_ceil(panel_width), GROUP_SAMPLE_COUNT / panel_width);

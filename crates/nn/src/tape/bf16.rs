@@ -2,7 +2,7 @@
 //! Packing is then one elementwise pass over the two halves of a slice.
 
 use super::layout::{AlignedBuffer, LayerLayout};
-use crate::kernels::{Bf16Kernels, Epilogue, Kernels, PanelRows, Product};
+use crate::kernels::{BF16_LANE_COUNT, Bf16Kernels, Epilogue, Kernels, PanelRows, Product};
 
 /// The dimension of the weight matrix that a pass sums over.
 #[derive(Clone, Copy)]
@@ -21,9 +21,16 @@ pub struct PackedOperands {
 }
 
 impl PackedOperands {
-    /// Packs the weights of every BF16 layer. Parameters can change between passes, so each pass does this once.
-    pub fn pack_weights(&mut self, layouts: &[LayerLayout], parameters: &[f32], direction: Direction) {
-        for (index, layout) in layouts.iter().enumerate() {
+    /// Packs the weights of every BF16 layer from `first_index` on. Parameters can change between passes, so each pass
+    /// does this once.
+    pub fn pack_weights(
+        &mut self,
+        layouts: &[LayerLayout],
+        first_index: usize,
+        parameters: &[f32],
+        direction: Direction,
+    ) {
+        for (index, layout) in layouts.iter().enumerate().skip(first_index) {
             let layer = layout.layer;
             self.pack_matrix(layout, index, &parameters[layer.get_weight_range()], layer.input_width, direction);
         }
@@ -72,18 +79,26 @@ impl PackedOperands {
         inputs: PanelRows,
         sums: &mut [f32],
     ) {
-        let Some(bf16) = &layout.bf16 else { return (kernels.add_weight_gradient)(deltas, inputs, sums) };
+        let Some(bf16) = &layout.weight_gradient_bf16 else {
+            return (kernels.add_weight_gradient)(deltas, inputs, sums);
+        };
         let (panel_width, input_count) = (kernels.panel_width, inputs.row_count);
-        let transposed = self.transposed.reserve_slice(panel_width * panel_width);
+        // The inputs become the lanes of panels, in blocks that are about equal and fill whole vectors.
+        let vector_count = input_count.div_ceil(BF16_LANE_COUNT);
+        let block_vector_count = vector_count.div_ceil(vector_count.div_ceil(bf16.panels_by_width.len()));
+        let max_block_length = BF16_LANE_COUNT * block_vector_count.min(input_count / BF16_LANE_COUNT);
         for panel_index in (0..deltas.panel_count).step_by(2) {
             let packed_deltas = pack_panel_pair(bf16, deltas, panel_index, panel_width, &mut self.deltas);
             let packed_inputs = pack_panel_pair(bf16, inputs, panel_index, panel_width, &mut self.inputs);
-            for start in (0..input_count).step_by(panel_width) {
+            for start in (0..input_count).step_by(max_block_length) {
+                let length = max_block_length.min((input_count - start).next_multiple_of(BF16_LANE_COUNT));
+                let block_kernels = &bf16.panels_by_width[length / BF16_LANE_COUNT - 1];
+                let transposed = self.transposed.reserve_slice(length * panel_width);
                 // The last block moves back to fit. Its rows that were already added are zeroed.
-                let block_start = start.min(input_count - panel_width);
+                let block_start = start.min(input_count - length);
                 packed_inputs[block_start * panel_width..start * panel_width].fill(0.0);
-                (kernels.load_panel)(&packed_inputs[block_start * panel_width..][..transposed.len()], transposed);
-                (bf16.compute_product)(Product {
+                (block_kernels.load_panel)(&packed_inputs[block_start * panel_width..][..transposed.len()], transposed);
+                (block_kernels.compute_product)(Product {
                     weights: packed_deltas,
                     row_stride: panel_width,
                     term_stride: 1,

@@ -23,7 +23,7 @@ impl Tape {
         self.layouts.extend(compute_layouts(architecture, &kernels, self.precision));
         self.is_recorded = is_recorded;
         self.output.set_shape(input.get_row_count(), architecture.output_width);
-        self.packed.pack_weights(&self.layouts, parameters, Direction::Forward);
+        self.packed.pack_weights(&self.layouts, 0, parameters, Direction::Forward);
 
         let panel_width = kernels.panel_width;
         let output_range = self.get_last_layout().output.clone();

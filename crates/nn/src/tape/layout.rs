@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::kernels::{Bf16Kernels, Kernels};
+use crate::kernels::{BF16_LANE_COUNT, Bf16Kernels, Kernels};
 use crate::{Activation, Architecture, Layer, Precision};
 
-/// The least width of a layer with BF16 operands. Narrower layers gain little from BF16. The BF16 weight gradient also
-/// requires one panel width of inputs.
+/// The least width of a layer with BF16 operands. Narrower layers gain little from BF16.
 const MIN_BF16_WIDTH: usize = 64;
+/// The least number of outputs of a layer with a BF16 weight gradient. Fewer do not repay the inputs' transposition.
+const MIN_BF16_GRADIENT_OUTPUT_COUNT: usize = 32;
 
 /// A layer's ranges within a panel. A panel of deltas has the same layout as a panel of values.
 #[derive(Clone, Debug)]
@@ -21,6 +22,8 @@ pub struct LayerLayout {
     pub derivative: Range<usize>,
     /// The kernels to use if the layer runs in BF16.
     pub bf16: Option<Bf16Kernels>,
+    /// The kernels to use if its weight gradient does. That rounding is far below a minibatch's noise in any layer.
+    pub weight_gradient_bf16: Option<Bf16Kernels>,
 }
 
 pub fn compute_layouts(
@@ -37,12 +40,21 @@ pub fn compute_layouts(
         let is_smooth = matches!(layer.activation, Activation::Tanh | Activation::Silu);
         let derivative = output.end..output.end + if is_smooth { length } else { 0 };
         end = derivative.end;
-        // The first layer stays in `f32` to resolve small changes of an input, and the last for those of an output.
-        let is_wide = index > 0
+        // A first layer in `f32` resolves small changes of an input, and the last one those of an output.
+        let is_wide = (index > 0 || precision == Precision::Bf16Inputs)
             && index < architecture.hidden_widths.len()
             && layer.input_width.min(layer.output_width) >= MIN_BF16_WIDTH;
-        let bf16 = bf16.filter(|_| is_wide && precision == Precision::Bf16);
-        LayerLayout { layer, input: std::mem::replace(&mut input, output.clone()), output, derivative, bf16 }
+        let has_wide_gradient =
+            layer.input_width >= BF16_LANE_COUNT && layer.output_width >= MIN_BF16_GRADIENT_OUTPUT_COUNT;
+        let bf16 = bf16.filter(|_| precision != Precision::F32);
+        LayerLayout {
+            layer,
+            input: std::mem::replace(&mut input, output.clone()),
+            output,
+            derivative,
+            bf16: bf16.filter(|_| is_wide),
+            weight_gradient_bf16: bf16.filter(|_| has_wide_gradient),
+        }
     })
 }
 

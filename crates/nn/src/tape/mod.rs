@@ -25,12 +25,15 @@ pub use streaming::compute_preactivations;
 pub enum Precision {
     #[default]
     F32,
-    /// Permits BF16 operands with `f32` accumulation between hidden layers of width 64 or more, on CPUs with
-    /// AVX-512 BF16. It nearly doubles the speed of wide networks. It is off by default because operands keep 8
+    /// Permits BF16 operands with `f32` accumulation between hidden layers of width 64 or more, and in weight gradients,
+    /// on CPUs with AVX-512 BF16. It nearly doubles the speed of wide networks. It is off by default because operands keep 8
     /// significant bits and results then depend on the CPU. Turn it on for training and for input
     /// gradients, but not to subtract two nearly equal outputs. `journal/decisions/learner/bf16-products.md` has the
     /// measured errors.
     Bf16,
+    /// Like [`Self::Bf16`], and also in a first layer of width 64 or more. It suits whitened inputs, which hide no small
+    /// difference between two large values.
+    Bf16Inputs,
 }
 
 /// Reusable memory for the passes of any network, at any batch size.

@@ -177,6 +177,29 @@ fn bf16_approximates_f32() {
 }
 
 #[test]
+fn bf16_inputs_and_weight_gradients_approximate_f32_at_any_input_width() {
+    // These widths give whole, partial and overlapping blocks of one to four vectors.
+    for input_width in [16, 17, 31, 32, 47, 64, 79, 96, 113, 130] {
+        let architecture = Architecture::new(input_width, &[65, 33], 2).with_hidden_activation(Activation::Tanh);
+        let case = Case::new(&architecture, 130);
+        for precision in [Precision::Bf16, Precision::Bf16Inputs] {
+            for ((set, mut tape), (_, mut f32_tape)) in create_tapes(precision).zip(create_tapes(Precision::F32)) {
+                let (actual, expected) = (case.run_passes(&mut tape), case.run_passes(&mut f32_tape));
+                let has_bf16 = set == InstructionSet::Avx512Bf16;
+                assert_eq!(
+                    actual[0] != expected[0],
+                    has_bf16 && precision == Precision::Bf16Inputs && input_width >= 64
+                );
+                assert_eq!(actual[1] != expected[1], has_bf16);
+                for (actual, expected) in actual.iter().zip(expected) {
+                    assert_close(actual, &convert_to_f64(&expected), 1e-2, &format!("{set:?}, {input_width} inputs"));
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn x86_forward_passes_are_bit_identical() {
     let architecture = Architecture::new(22, &[300, 64], 2).with_output_activation(Activation::Tanh);
     let case = Case::new(&architecture, 100);

@@ -1,6 +1,6 @@
 //! Regression with a small network.
 
-use pessimist_nn::{Adam, Architecture, Matrix, Mlp, Tape};
+use pessimist_nn::{Adam, Architecture, Matrix, Mlp, Precision, Tape};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -60,7 +60,7 @@ impl Regression<'_> {
 
     fn train_network(&self, network: &mut Mlp, generator: &mut ChaCha8Rng) {
         let mut gradient = vec![0.0; network.get_parameters().len()];
-        let (mut optimizer, mut tape) = (Adam::new(gradient.len(), LEARNING_RATE), Tape::default());
+        let (mut optimizer, mut tape) = (Adam::new(gradient.len(), LEARNING_RATE), Tape::new(Precision::Bf16));
         let (mut batch, mut errors) = (Matrix::default(), Matrix::default());
         let mut next_rows = None;
         let is_paired = self.autocorrelation > 0.0;
