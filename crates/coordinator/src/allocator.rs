@@ -20,7 +20,6 @@ static IS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);
 ///
 /// Requests free their small blocks on other threads, which made glibc take a fifth of a busy node's CPU time. Other
 /// commands stay with glibc, since mimalloc reserves 1 GiB of address space and an import may run under `ulimit -v`.
-/// mimalloc asks for huge pages, since each request visits the state of another connection, and would miss the TLB.
 /// See journal/decisions/cluster/request-cost.md.
 pub struct SplitAllocator;
 

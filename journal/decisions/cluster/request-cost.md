@@ -63,14 +63,16 @@ Across these, 7% were one instruction of `malloc`, which reads a free block that
 | A late upload decodes only the first fields of its round. Every node decoded the list of missing sites for each, which is quadratic | 4.1% of one profile with 4,500 sites; it grows with the square of the late ones |
 | Each thread reads the common part of the polls once for each state of the ledger, and signs an equal statement once | About 2% of the profile |
 | Heartbeats travel in zstd pages of 1 MB instead of 256 JSON objects, and replicas do not parse them | A shard's 8,300 heartbeats need 5 round trips instead of 33 (computed) |
-| Huge pages for mimalloc | Replicas 7.7 to 7.2 ms, generators 3.5 to 3.3 ms |
-| Each thread reuses its last freed blocks (`block_cache.rs`) | Then 6.6 and 2.6 ms; **no gain for the replicas of the idle machine** (4.5 and 4.6 ms) |
+| Each thread reuses its last freed blocks (`block_cache.rs`) | Replicas 7.2 to 6.6 ms, generators 3.3 to 2.6 ms; **no gain for the replicas of the idle machine** (4.5 and 4.6 ms) |
 | Vector instructions and reused zstd contexts in the tensor patch | Creating one takes 73 µs instead of 200, and applying one 19 instead of 52 |
 | The middleware is called directly, and not through two of axum's layers; periodic scans of the pending uploads leave the async workers | Not measured |
 | The generator pads its headers as an agent does, and does not rebuild them | 4.8% of the generator's profile; no gain of the product |
 
-The two allocator rows are three simultaneous runs of 2,400 sites on the same cores of an overloaded machine, where caches are colder than usual. Huge pages raised the peak memory from 670 to 780 MB there.
-On the idle machine, both changes together with mimalloc for blocks of up to 256 kB gave 4.0 ms instead of 4.5, and 1,530 MB instead of 1,250. The limit stays at 32 kB, to keep the memory.
+The first figures of the block cache are from simultaneous runs of 2,400 sites with huge pages, on the same cores of an overloaded machine, where caches are colder than usual.
+
+**Huge pages for mimalloc (`bb8ae125`) were removed again.** They saved 3 to 6% of the replicas' time and 7 to 12% of the generators' in two such pairs of runs. But with 2,000 sites
+the replicas took 470 to 730 MB instead of 270 to 430. Each blocking thread keeps about 3 MB resident, and an overloaded node has over a hundred. On the idle machine, huge pages,
+the block cache and mimalloc for blocks of up to 256 kB together gave 4.0 ms instead of 4.5, and 1,530 MB instead of 1,250.
 
 Not built:
 
