@@ -3,12 +3,12 @@
 use axum::body::Body;
 use bytes::Bytes;
 use pessimist_ledger::{MAX_STALENESS, Queries};
-use pessimist_protocol::patch::{MAX_FILE_BYTES, apply_patch, create_patch, create_tensor_patch};
+use pessimist_protocol::patch::{EMPTY_BASE_ROUND, MAX_FILE_BYTES, apply_patch, create_patch, create_tensor_patch};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, SiteId};
 
-use crate::blob::{BlobKey, UploadCopy};
+use crate::blob::{BlobKey, PatchBase, UploadCopy};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -23,12 +23,18 @@ impl Coordinator {
         body: Body,
     ) -> Result<(Body, UploadCopy)> {
         let create_missing_error = move || Error::from_missing_item(format!("this node's copy for round {base_round}"));
-        let base = self.read_ledger(|ledger| ledger.get_upload(site, base_round))?.ok_or_else(create_missing_error)?;
-        let (base, blobs) = (BlobKey::for_upload(self.task, base_round, base.receipt.hash), self.blobs.clone());
+        let base = if base_round == EMPTY_BASE_ROUND {
+            PatchBase::Empty
+        } else {
+            let upload = self.read_ledger(|ledger| ledger.get_upload(site, base_round))?;
+            let hash = upload.ok_or_else(create_missing_error)?.receipt.hash;
+            PatchBase::Upload(BlobKey::for_upload(self.task, base_round, hash))
+        };
+        let blobs = self.blobs.clone();
         let patch = axum::body::to_bytes(body, 2 * MAX_FILE_BYTES).await;
         let patch = patch.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
         run_blocking(move || {
-            let file = apply_patch(&blobs.read_from_segment(base).ok_or_else(create_missing_error)?, &patch);
+            let file = apply_patch(&blobs.read_patch_base(base).ok_or_else(create_missing_error)?, &patch);
             let file = file.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
             // The copy frees the connection's read buffer, of which `patch` can be a slice.
             Ok((file.into(), UploadCopy { key, base: Some(base), content: Bytes::copy_from_slice(&patch) }))

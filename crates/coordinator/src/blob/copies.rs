@@ -11,9 +11,15 @@ use super::{BlobError, BlobKey, BlobStore, MAX_SEGMENT_UPLOAD_BYTES};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct UploadCopy {
     pub key: BlobKey,
-    /// Makes `content` a patch against that upload.
-    pub base: Option<BlobKey>,
+    /// Makes `content` a patch.
+    pub base: Option<PatchBase>,
     pub content: Bytes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum PatchBase {
+    Empty,
+    Upload(BlobKey),
 }
 
 impl BlobStore {
@@ -44,11 +50,19 @@ impl BlobStore {
         Ok(missing_indices)
     }
 
+    /// Returns `None` if this node has no valid copy of `base` in a segment. It blocks.
+    pub fn read_patch_base(&self, base: PatchBase) -> Option<Vec<u8>> {
+        match base {
+            PatchBase::Empty => Some(Vec::new()),
+            PatchBase::Upload(key) => self.read_from_segment(key),
+        }
+    }
+
     /// Returns the verified upload. It blocks.
     fn expand_copy(&self, UploadCopy { key, base, content }: UploadCopy) -> Result<Bytes, BlobError> {
         let bytes = match base {
             Some(base) => {
-                apply_patch(&self.read_from_segment(base).ok_or(BlobError::NotFound(base.hash))?, &content)?.into()
+                apply_patch(&self.read_patch_base(base).ok_or(BlobError::NotFound(key.hash))?, &content)?.into()
             }
             None => content,
         };

@@ -22,7 +22,7 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 pub use buffers::{BufferPool, LoadedBlob};
-pub use copies::UploadCopy;
+pub use copies::{PatchBase, UploadCopy};
 pub use disk::DiskFault;
 pub use partial::PartialUploads;
 use pessimist_ledger::TaskId;

@@ -196,7 +196,11 @@ async fn patch_is_stored_whole_or_reported_as_missing() {
     // The declared upload, the upload that the patch gives, and the base.
     let copies = [(1, 1, 0), (2, 2, 9), (3, 8, 0), (4, 4, 0)].map(|(declared, actual, base)| {
         let [(key, _), (_, bytes), (base_key, base_bytes)] = [declared, actual, base].map(create_upload);
-        UploadCopy { key, base: Some(base_key), content: create_patch(&base_bytes, &bytes).unwrap().into() }
+        UploadCopy {
+            key,
+            base: Some(PatchBase::Upload(base_key)),
+            content: create_patch(&base_bytes, &bytes).unwrap().into(),
+        }
     });
     assert_eq!(fixture.store.receive_copies(copies[1..3].into()).await.unwrap(), [0, 1]);
     assert_eq!(fixture.store.receive_copies(copies.into()).await.unwrap(), [1, 2]);

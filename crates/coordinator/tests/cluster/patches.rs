@@ -1,7 +1,7 @@
 //! Uploads and models that travel as patches.
 
 use bytes::Bytes;
-use pessimist_protocol::patch::{apply_patch, create_patch};
+use pessimist_protocol::patch::{apply_patch, create_patch, create_tensor_patch};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, UploadStatus};
 
@@ -21,7 +21,7 @@ async fn patched_upload_is_stored_whole_and_one_without_its_base_is_sent_again()
         let path = format!("{}&base_round={base_round}", format_upload_path(0, 2, &file));
         put_upload(&cluster, 0, 0, &path, &create_patch(base, &file).unwrap()).await
     };
-    assert_eq!(send_patch(&base, 0).await.unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!(send_patch(&base, 2).await.unwrap_err().code, ErrorCode::NotFound);
     assert_eq!(send_patch(&[], 1).await.unwrap_err().code, ErrorCode::TransferFailed);
     let upload = send_patch(&base, 1).await.unwrap();
     assert_eq!((upload.receipt.hash, cluster.list_holders(&upload)), (Hash::digest_bytes(&file), vec![0]));
@@ -64,7 +64,8 @@ async fn model_is_a_patch_only_against_a_version_in_use() {
 async fn patch_becomes_two_whole_copies_with_or_without_the_second_base() {
     let cluster = Cluster::start_with(3, 0, 1, |_| {}).await;
     cluster.start_run(4).await;
-    let mut base: Option<Vec<u8>> = None;
+    // The first base is the empty file of round 0.
+    let mut base = Vec::new();
     for number in 1..=3 {
         let file = cluster.create_tensors(0, &cluster.wait_until_opened(number).await).await.to_bytes();
         if number == 3 {
@@ -72,21 +73,15 @@ async fn patch_becomes_two_whole_copies_with_or_without_the_second_base() {
                 std::fs::remove_dir_all(config.data_directory.join("blobs/uploads/2")).ok();
             }
         }
-        let path = format_upload_path(0, number, &file);
-        let upload = match &base {
-            Some(base) => {
-                let path = format!("{path}&base_round={}", number - 1);
-                put_upload(&cluster, 0, 0, &path, &create_patch(base, &file).unwrap()).await
-            }
-            None => put_upload(&cluster, 0, 0, &path, &file).await,
-        };
+        let path = format!("{}&base_round={}", format_upload_path(0, number, &file), number - 1);
+        let upload = put_upload(&cluster, 0, 0, &path, &create_tensor_patch(&base, &file).unwrap()).await;
         assert!(cluster.list_holders(&upload.unwrap()).len() >= 2, "round {number}");
         wait_until("the first node has the next base", async || {
             let upload = cluster.sites[0].get_upload(&get_site_id(0), number).await.ok()?;
             cluster.find_upload_path(0, &upload)
         })
         .await;
-        base = Some(file);
+        base = file;
     }
     let metrics = cluster.call_available_node(&cluster.administrator, 0, "GET", "/metrics", Bytes::new()).await;
     let metrics = String::from_utf8(metrics.unwrap().into()).unwrap();

@@ -24,7 +24,7 @@ const CHUNK_BYTES: usize = 64 * 1024;
 /// The slowest supported link for large uploads, 1 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 125_000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct PatchBases {
     /// With its round, and the address of the node that has acknowledged it and so has a copy.
     upload: Option<(u64, String, Bytes)>,
@@ -143,13 +143,16 @@ impl Client {
         contents: &[u8],
         unsent_bytes: &Arc<AtomicUsize>,
     ) -> Result<Option<Upload>, Failure> {
-        let base = self.lock_patch_bases().upload.clone();
-        let base = base.filter(|(_, holder, _)| holder == address && contents.len() <= patch::MAX_FILE_BYTES);
-        let encode_patch = if self.lock_patch_bases().uses_tensor_patches { create_tensor_patch } else { create_patch };
-        let Some((base_round, Ok(patch))) = base.map(|(round, _, base)| (Some(round), encode_patch(&base, contents)))
-        else {
-            return Ok(None);
+        let PatchBases { upload: base, uses_tensor_patches, .. } = self.lock_patch_bases().clone();
+        let (base_round, patch) = match base.filter(|(_, holder, _)| holder == address) {
+            _ if contents.len() > patch::MAX_FILE_BYTES => return Ok(None),
+            Some((round, _, base)) if uses_tensor_patches => (Some(round), create_tensor_patch(&base, contents)),
+            Some((round, _, base)) => (Some(round), create_patch(&base, contents)),
+            // Only in a large fleet is a quarter of the bytes worth more than a first attempt that can be resumed.
+            None if self.is_multiplexed() => (Some(patch::EMPTY_BASE_ROUND), create_tensor_patch(&[], contents)),
+            None => return Ok(None),
         };
+        let Ok(patch) = patch else { return Ok(None) };
         let request = self.build_request(Method::PUT, address, path).query(&UploadQuery { base_round, ..query });
         let activity = Activity::new(Duration::ZERO);
         let request = attach_body(request, patch.into(), &activity, unsent_bytes.clone());

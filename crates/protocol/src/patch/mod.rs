@@ -23,6 +23,8 @@ const MAGIC: &[u8] = b"PSMPATCH";
 /// The size of the largest file that is sent as a patch. A larger file is sent whole, so that its transfer can be
 /// resumed.
 pub const MAX_FILE_BYTES: usize = 256 << 10;
+/// The `base_round` of an upload that is a patch against an empty file, which only compresses it.
+pub const EMPTY_BASE_ROUND: u64 = 0;
 const COMPRESSION_LEVEL: i32 = 1;
 
 type Word = [u8; 2];

@@ -138,6 +138,7 @@ pub struct UploadQuery {
     #[serde(default)]
     pub offset: u64,
     /// Makes the body a patch against the site's upload of this round. A node that lacks that one answers `not_found`.
+    /// Round 0 stands for an empty file.
     pub base_round: Option<u64>,
 }
 
