@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pessimist_protocol::wire::ErrorCode;
 use tokio::sync::oneshot;
@@ -17,6 +18,8 @@ use crate::error::{Error, Result};
 const PAUSE_PER_ITEM: Duration = Duration::from_millis(1);
 /// The longest pause after a batch that costs a file, a Raft entry or a request with much work.
 pub const LONG_PAUSE: Duration = Duration::from_millis(20);
+/// The longest pause that unanswered batches cause.
+const MAX_BACKPRESSURE_PAUSE: Duration = Duration::from_millis(200);
 
 type Batch<Item, Reply> = (Vec<Item>, Vec<oneshot::Sender<Result<Reply>>>);
 
@@ -24,6 +27,9 @@ type Batch<Item, Reply> = (Vec<Item>, Vec<oneshot::Sender<Result<Reply>>>);
 pub struct Batcher<Key, Item, Reply> {
     max_item_count: usize,
     max_pause: Duration,
+    pause_per_open_batch: Duration,
+    /// Each unanswered batch holds a clone, and so does the dispatching task.
+    open_batch_token: Arc<()>,
     /// `None` while no task dispatches batches.
     #[expect(clippy::type_complexity, reason = "the type is used once")]
     queue: Arc<Mutex<Option<Vec<(Key, Batch<Item, Reply>)>>>>,
@@ -31,7 +37,14 @@ pub struct Batcher<Key, Item, Reply> {
 
 impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'static> Batcher<Key, Item, Reply> {
     pub fn new(max_item_count: usize, max_pause: Duration) -> Self {
-        Self { max_item_count, max_pause, queue: Arc::default() }
+        let (pause_per_open_batch, open_batch_token, queue) = Default::default();
+        Self { max_item_count, max_pause, pause_per_open_batch, open_batch_token, queue }
+    }
+
+    /// Pauses at least this long for each unanswered batch. Slow replies then make the batches larger, which suits a
+    /// receiver that takes a limited number of them at once.
+    pub fn with_backpressure(self, pause_per_open_batch: Duration) -> Self {
+        Self { pause_per_open_batch, ..self }
     }
 
     /// Returns the reply for `item`. All callers must pass the same `process_batch`, which returns one reply for each
@@ -55,6 +68,7 @@ impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'stati
         };
         if let Some(process_batch) = was_idle.then_some(process_batch) {
             let (queue, max_pause) = (self.queue.clone(), self.max_pause);
+            let (pause_per_open_batch, token) = (self.pause_per_open_batch, self.open_batch_token.clone());
             tokio::spawn(async move {
                 loop {
                     let batches = {
@@ -66,9 +80,12 @@ impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'stati
                     let mut item_count = 0;
                     for (key, (items, senders)) in batches {
                         item_count += items.len() as u32;
-                        tokio::spawn(deliver_replies(process_batch(key, items), senders));
+                        let token = token.clone();
+                        tokio::spawn(deliver_replies(process_batch(key, items), senders).map(|()| drop(token)));
                     }
-                    tokio::time::sleep(max_pause.min(PAUSE_PER_ITEM * item_count)).await;
+                    let open_count = Arc::strong_count(&token).saturating_sub(2) as u32;
+                    let backpressure_pause = MAX_BACKPRESSURE_PAUSE.min(pause_per_open_batch * open_count);
+                    tokio::time::sleep(max_pause.min(PAUSE_PER_ITEM * item_count).max(backpressure_pause)).await;
                 }
             });
         }
@@ -122,6 +139,24 @@ mod tests {
         assert_eq!(start.elapsed(), PROCESSING_TIME);
         assert_eq!(batcher.submit_item(1, 13, echo_batch).await.unwrap(), [13]);
         assert_eq!(start.elapsed(), 2 * PROCESSING_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backpressure_keeps_a_limited_receiver_from_limiting_the_throughput() {
+        for (pause_ms, expected_seconds) in [(0, 27..60), (2, 4..7)] {
+            let batcher = Batcher::new(64, LONG_PAUSE).with_backpressure(Duration::from_millis(pause_ms));
+            let (slots, start) = (Arc::new(tokio::sync::Semaphore::new(38)), Instant::now());
+            let submit_item = async |index: u64| {
+                sleep(Duration::from_millis(4 * index)).await;
+                let slots = slots.clone();
+                let process_batch = move |key, items| {
+                    slots.clone().acquire_owned().then(move |slot| echo_batch(key, items).inspect(|_| drop(slot)))
+                };
+                batcher.submit_item(1, 0, process_batch).await.unwrap();
+            };
+            join_all((0..1000).map(submit_item)).await;
+            assert!(expected_seconds.contains(&start.elapsed().as_secs()), "{pause_ms}: {:?}", start.elapsed());
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 //! Concurrent uploads share their copies' requests and files, and their Raft entry.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use pessimist_learn::LEARNER_VERSION;
@@ -26,6 +26,8 @@ use crate::state::{Coordinator, propose_for};
 
 /// The most small uploads in one copy to another node, which is 3.5 MB at the default size.
 const MAX_COPY_BATCH_COUNT: usize = 64;
+/// Keeps the open batches below a peer's limit on concurrent copies, while each takes up to some seconds.
+const PAUSE_PER_OPEN_COPY: Duration = Duration::from_millis(2);
 /// The most uploads in one `RecordUploads` log entry.
 const MAX_COMMIT_BATCH_COUNT: usize = 256;
 
@@ -41,7 +43,7 @@ pub struct IngestBatchers {
 impl Default for IngestBatchers {
     fn default() -> Self {
         Self {
-            copies: Batcher::new(MAX_COPY_BATCH_COUNT, LONG_PAUSE),
+            copies: Batcher::new(MAX_COPY_BATCH_COUNT, LONG_PAUSE).with_backpressure(PAUSE_PER_OPEN_COPY),
             commits: Batcher::new(MAX_COMMIT_BATCH_COUNT, LONG_PAUSE),
         }
     }
