@@ -120,7 +120,8 @@ impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             upload_retention_hours: 48,
-            upload_retention_bytes: 1 << 30,
+            // Two rounds of 50,000 sites on three replicas. An upload is the base of its site's next patch.
+            upload_retention_bytes: 4 << 30,
             reserved_bytes: 256 << 20,
             recent_round_count: 50,
         }

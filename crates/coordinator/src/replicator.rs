@@ -105,7 +105,11 @@ impl BlobReplicator {
         });
         let wait_for_hedge = |index: usize| {
             let alternatives = peers.iter().skip(required_count.max(index + 1)).map(|peer| &peer.copy_backlog);
-            wait_until_overdue(compute_hedge_delay(copy.count_bytes()), alternatives.collect())
+            wait_until_overdue(
+                compute_hedge_delay(copy.count_bytes()),
+                &peers[index].copy_backlog,
+                alternatives.collect(),
+            )
         };
         let transfers = Box::pin(collect_hedged_successes(attempts.collect(), required_count, &wait_for_hedge));
         match self.run_while_in_quorum(transfers).await? {

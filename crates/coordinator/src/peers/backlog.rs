@@ -52,13 +52,20 @@ impl Drop for PendingCopy<'_> {
 
 /// Returns after at least `hedge_delay`, once one of `alternatives` would probably finish sooner than a copy that
 /// started with this call. Without alternatives, it returns after `hedge_delay`.
-pub async fn wait_until_overdue(hedge_delay: Duration, alternatives: Vec<&CopyBacklog>) {
+///
+/// Returns false if the last copy to `target` was timely. Then only one connection has stalled, and moving all sites to
+/// nodes without their patches' bases would multiply the traffic.
+pub async fn wait_until_overdue(hedge_delay: Duration, target: &CopyBacklog, alternatives: Vec<&CopyBacklog>) -> bool {
     let start = Instant::now();
     sleep(hedge_delay).await;
     let estimate_least_duration = || alternatives.iter().map(|backlog| backlog.estimate_copy_duration()).min();
     while estimate_least_duration().is_some_and(|duration| duration * OVERDUE_DURATION_RATIO > start.elapsed()) {
         sleep(CHECK_INTERVAL).await;
     }
+    target
+        .last_copy
+        .lock()
+        .is_none_or(|(last_start, last_end)| last_start <= start || last_end - last_start >= hedge_delay)
 }
 
 #[cfg(test)]
@@ -77,7 +84,7 @@ mod tests {
             }
         });
         let measure_wait = async {
-            wait_until_overdue(Duration::from_secs(2), backlogs.iter().collect()).await;
+            wait_until_overdue(Duration::from_secs(2), &CopyBacklog::default(), backlogs.iter().collect()).await;
             start.elapsed().as_secs()
         };
         tokio::join!(join_all(send_copies), measure_wait).1
@@ -87,6 +94,21 @@ mod tests {
     async fn late_copy_is_overdue_only_if_an_alternative_is_faster() {
         for (copy_seconds, expected) in [(&[][..], 2), (&[1], 3), (&[5], 15), (&[20], 30), (&[20, 1], 3)] {
             assert_eq!(measure_overdue_seconds(copy_seconds).await, expected, "{copy_seconds:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn node_is_slow_unless_a_later_copy_has_overtaken_the_overdue_one() {
+        for (later_copy_seconds, expected) in [(1, false), (9, true)] {
+            let target = CopyBacklog::default();
+            drop(target.add_copy());
+            let send_later_copy = async {
+                sleep(CHECK_INTERVAL).await;
+                let _copy = target.add_copy();
+                sleep(Duration::from_secs(later_copy_seconds)).await;
+            };
+            let is_slow = wait_until_overdue(Duration::from_secs(2), &target, Vec::new());
+            assert_eq!(tokio::join!(is_slow, send_later_copy).0, expected);
         }
     }
 }

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -81,11 +81,12 @@ pub async fn collect_successes<T, E, F: Future<Output = Result<T, E>>>(
     required_count: usize,
     hedge_delay: Duration,
 ) -> Result<Vec<T>, Vec<E>> {
-    collect_hedged_successes(attempts, required_count, &|_| tokio::time::sleep(hedge_delay)).await
+    collect_hedged_successes(attempts, required_count, &|_| tokio::time::sleep(hedge_delay).map(|()| true)).await
 }
 
-/// Like [`collect_successes`], but an attempt is overdue when `wait_until_overdue` returns for its index.
-pub async fn collect_hedged_successes<T, E, F: Future<Output = Result<T, E>>, Overdue: Future>(
+/// Like [`collect_successes`], but an attempt is overdue when `wait_until_overdue` returns for its index. That also
+/// tells whether the node deserves a penalty.
+pub async fn collect_hedged_successes<T, E, F: Future<Output = Result<T, E>>, Overdue: Future<Output = bool>>(
     attempts: Vec<(Arc<Health>, impl Fn() -> F)>,
     required_count: usize,
     wait_until_overdue: &impl Fn(usize) -> Overdue,
@@ -101,7 +102,9 @@ pub async fn collect_hedged_successes<T, E, F: Future<Output = Result<T, E>>, Ov
                 let mut attempt = Box::pin(async move { attempt().await.map_err(|error| (error, health, attempt)) });
                 tokio::select! {
                     result = &mut attempt => return Either::Left(result),
-                    _ = wait_until_overdue(index) => health.add_penalty(),
+                    is_node_slow = wait_until_overdue(index) => if is_node_slow {
+                        health.add_penalty();
+                    },
                     () = health.wait_until_unreachable() => health.add_penalty(),
                 }
                 Either::Right(attempt)
