@@ -47,7 +47,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [shards](decisions/cluster/shards.md): Shards
 - [shared-uplink](decisions/cluster/shared-uplink.md): Hosted sites share one uplink
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
-- [site-traffic](decisions/cluster/site-traffic.md): A site's traffic
+- [site-traffic](decisions/cluster/site-traffic.md): The bytes of an upload
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
 - [staged-releases](decisions/cluster/staged-releases.md): Staged releases
 - [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones

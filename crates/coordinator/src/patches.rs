@@ -66,8 +66,6 @@ impl Coordinator {
             encode_patch(&base, model).map(Bytes::from).map_err(drop)
         };
         let epoch = self.read_ledger(|ledger| ledger.get_state()).ok()?.epoch;
-        // Each format has its own entry.
-        let key_hash = if is_tensor_patch { Hash::digest_bytes(&base_hash.0) } else { base_hash };
-        self.model_patches.get_or_load((key_hash, epoch, version), Box::pin(build_patch)).await.ok()
+        self.model_patches.get_or_load((base_hash, epoch, version, is_tensor_patch), Box::pin(build_patch)).await.ok()
     }
 }

@@ -43,8 +43,8 @@ pub struct Coordinator {
     pub ingest_buffers: BufferPool,
     pub admission: Admission,
     pub ingest_batchers: IngestBatchers,
-    /// Keyed by (the base's hash, epoch, version).
-    pub model_patches: RecentCache<(Hash, u64, u64), Bytes>,
+    /// Keyed by (the base's hash, epoch, version, whether it is a tensor patch).
+    pub model_patches: RecentCache<(Hash, u64, u64, bool), Bytes>,
     /// The models that were served since the last repair pass, which verifies their files.
     pub served_models: Mutex<HashSet<Hash>>,
     /// Keyed by (epoch, run), since a restore can reuse a run number.

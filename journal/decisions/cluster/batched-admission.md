@@ -8,7 +8,7 @@ The development machine is saturated, which distorts batch sizes and rounds, so 
 ## Design
 
 One `Batcher` serves the copies, the commits, the score requests and the sites' read barriers. After a batch it pauses for 1 ms for each item, at most 20 ms (4 for barriers). So a small
-fleet hardly waits, and no batch waits for the previous one's reply. A batch of copies travels in the format of a [segment](upload-segments.md). `RecordUploads` applies the checks of `RecordUpload` to each upload.
+fleet hardly waits, and no batch waits for the previous one's reply. A batch of copies holds [patches](site-traffic.md), and becomes a [segment](upload-segments.md). `RecordUploads` applies the checks of `RecordUpload` to each upload.
 
 Not built: bitmaps and a Merkle root in the ledger. Raft and its application were 10% of the CPU time after batching. A site's audit therefore still downloads whole upload lists.
 

@@ -15,7 +15,7 @@ Options without a figure were rejected by reasoning, and were not built.
 |---|---|
 | Every replica | 1.5 times the writes with three replicas, the slowest disk sets the pace, and more nodes add no capacity |
 | f+1 nodes, all by rendezvous hashing | the receiver is usually none of them, so each upload crosses the network once more |
-| **The receiver, and f nodes by rendezvous hashing** | sites already spread over the nodes by the same method; the ledger records the holders, so nothing must recompute them |
+| **The receiver, and f nodes by rendezvous hashing**, of the site's name for a small upload | sites already spread over the nodes by the same method; the ledger records the holders, so nothing must recompute them |
 
 A worker is a permanent Raft learner that runs the same code as a replica. A separate thin storage process would have
 needed its own protocol for the roster, revocation, the open round and commits.
@@ -29,6 +29,24 @@ same function, `collect_successes`, serves copies, fetches, repair and scoring.
 
 The memory budget is released when the upload's task ends, not when the last reference to its bytes goes. Otherwise a
 connection to a paused peer, which keeps the bytes in its write queue, would hold the budget.
+
+## A saturated link
+
+When a node's own link is full, every copy is late, and the rule above sent each twice: 1.8 times the required copies with 15,000 sites. The burst of 120 uploads of 20 MB took 44 s against a limit of 20.
+
+| Rule for a late copy | Verdict |
+|---|---|
+| Hedge only when no byte moves | Not built. A peer with a hung disk or a slow link still takes bytes, and would never be bypassed |
+| Hedge when it is three times as old as the oldest copy to the next node | A penalized node gets no copies, so it seems fast, and the two would take turns. Found by reasoning |
+| **That, or as long as that node's last copy took, for 10 s** | 1.00 times the required copies with 15,000 sites. The burst took 16.6 and 24.7 s in two rounds, and the second still sent about a quarter more than required |
+
+A failed ping still hedges at once. The cost: a node that hangs is bypassed later if the others are slow too, after three times their copies' duration.
+
+In that night, 11% of the patches had to be sent again whole. The likely cause is the penalty after a hedge, which moves a node's copies for 10 s to one without their bases, and then back. Two later changes address it, and their gains by themselves were not measured on a network:
+
+- A hedge penalizes the node only if no later copy to it was timely. One stalled connection says nothing about the node.
+- A peer takes 38 batches at once, and below 1,000 uploads a second a batch had one upload. So slow replies limited the throughput, and the queue made copies late. The batcher now pauses 2 ms for each unanswered batch.
+  In a test with replies after 1 s, 250 uploads a second for 4 s are copied within 7 s instead of at least 27.
 
 ## Deletion
 
