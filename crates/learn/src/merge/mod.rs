@@ -31,6 +31,7 @@ mod identifiability;
 mod imitation;
 mod initialization;
 mod regularization;
+mod separation;
 mod trust;
 pub(crate) mod update;
 mod widths;
