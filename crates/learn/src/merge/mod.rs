@@ -31,7 +31,6 @@ mod identifiability;
 mod imitation;
 mod initialization;
 mod regularization;
-mod separation;
 mod trust;
 pub(crate) mod update;
 mod widths;
