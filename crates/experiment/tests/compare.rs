@@ -128,6 +128,33 @@ fn a_quarter_with_a_shifted_heating_curve_leaves_the_policy_near_the_best_operat
     assert!(plant_share > 0.8 && share > -0.6, "plants_no_worse_share {plant_share}, headroom_share {share}");
 }
 
+/// See `journal/bugs/open/bug-far-shifted-quarter-without-roles.md`.
+#[test]
+#[should_panic(expected = "correct plants lose")]
+fn a_quarter_with_far_shifted_setpoints_harms_no_other_plant_without_declared_roles() {
+    let directory = tempfile::tempdir().unwrap();
+    let settings =
+        FleetSettings { site_count: 12, scale: 0.1, seed: 9307, form: Form::Hard, ..FleetSettings::default() };
+    let fleet = Fleet::new(settings).unwrap();
+    fleet.write_directory(directory.path()).unwrap();
+
+    // These sites have the skilled operators, and log the supply 10 K too low.
+    let task = fleet.create_task();
+    for index in [2, 8, 11] {
+        let mut log = fleet.generate_site_log(index);
+        let observations = log.observations.iter_mut().zip(task.observations.iter().cycle());
+        for (value, variable) in observations.chain(log.actions.iter_mut().zip(task.actions.iter().cycle())) {
+            if variable.name.contains("supply") || variable.name == "delivered_temperature" {
+                *value = (*value - 10.0).max(variable.min);
+            }
+        }
+        write_parquet(&task, &log, &directory.path().join(format!("sites/site-{index:03}.parquet"))).unwrap();
+    }
+    let result = run_comparison(&format!("{} --no-check --rounds 8 --seed 9307", directory.path().display()));
+    let [plant_share, share] = ["plants_no_worse_share", "headroom_share"].map(|key| get_number(&result, key));
+    assert!(plant_share >= 0.75, "correct plants lose: plants_no_worse_share {plant_share}, headroom_share {share}");
+}
+
 /// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {

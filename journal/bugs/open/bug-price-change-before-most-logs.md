@@ -9,3 +9,5 @@
 **Fix, not built.** Upload each period's gain and dates, and compare a site only with those whose logs cover its change. That needs a new learner version, and the sites' consent to share dates.
 
 **Expected failure.** `a_price_rise_before_most_logs_began_flags_no_site`.
+
+**Reviewed again, with no attempt.** Without dates, this upload equals that of a plant whose meter has stepped, so no rule of the merge can tell the two apart.

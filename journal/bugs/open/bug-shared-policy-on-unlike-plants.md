@@ -59,6 +59,15 @@ In small `field` fleets it can lose to the best operator: -19 on seed 7100 with 
 J7 has [its own file](../fixed/learner/bug-decline-after-peak.md).
 `field` and `hard` were not run again at 120 sites. The tuning of 0.2.0 had seen its evaluation seeds (J43); the figures of 0.3.0 use others.
 
+## Further fleets
+
+These were found with `benchmarks.consecutive_nights` and `compare --scale 0.25 --fleet-check --rounds 12`, and their causes were not traced. The fleet check does not score `policy.onnx`.
+
+- `buildings`, 4 sites, seed 9101: when two buildings joined a pilot of two, with shorter logs at all four, that file's saving fell from 7.4% to 3.1% for one night.
+- `field`, 4 sites, seed 9101: after a pilot, that file stayed 8% costlier than the own operators, against a saving of 0.2% after a fresh start.
+- `buildings`, 12 clean sites: on seed 9301 the shared policy cost 21 to 23% more than the own operators, and the site policies 0.2% more. On seed 9302, one building's `shared.onnx` cost 652% more, while its site policy saved.
+- A quarter with [shifted setpoints](../../decisions/learner/quarter-with-shifted-setpoints.md#unlike-plants) made that file cost a correct plant 26 to 33% more.
+
 ## A minority of large plants
 
 **Found by** a developer, on `compare --form field --sites 6 --scale 0.3 --no-check --seed 0`: the shared policy cost one plant 108% more than its operator.

@@ -29,4 +29,37 @@ Limiting every step to four deviations beyond the majority failed too: a clean f
 **Only with declared roles.** On `hard`, whose roles are inferred, A and B made seed 0 decline from 51 to 44, and with a third of the weight from 53 to 35. That failed `policy_keeps_its_peak_score_without_a_check`.
 The cause was not traced. So such tasks keep the earlier rules, and are not protected against a shifted quarter.
 
-**Not measured.** 32 or 120 sites, sensors that read low, and other tasks. Fleets of unlike plants keep the earlier rules.
+**Not measured.** 32 or 120 sites, and other tasks. Fleets of unlike plants keep the earlier rules.
+
+## Tasks without declared roles
+
+The best quarter logged its supply setpoint and supply temperatures too low. These are single runs of `compare --fleet-check --rounds 20` on `hard` with 12 sites.
+A cell is the cost of the worst correct plant under the shared policy, against its own operator. No site policy lost at a correct plant.
+
+With 5 K and no guard, seeds 6, 9301, 9302 and 9304 gave -14%, -7%, -7% and -13%. With 10 K, seed 6 gave -12%, and the others follow.
+
+| Option | Seed 9303 | Seed 9306 | Seed 9307, held out | Clean seed 0, peak and end |
+|---|---|---|---|---|
+| No guard | +244% | +165% | Ruined in the expected failure | Declines by under 5 |
+| B | -6% | +21% | | 51, 42 |
+| A and B | +209% | +13% | | 51, 44 (above) |
+| B at states where the quarter is 3 deviations from the next site | -6% | | | 54, 44 |
+| The same at 4 | +20% | +202% | | |
+| B for an action whose median distance exceeds 5 | -9% | +264% | | Declines by under 5 |
+| B for all actions once one exceeds 5 | -4% | +19% | +373% | |
+
+The clean fleet's distance is 3.8, and those of seeds 9303 and 9306 about 6, so the last two rows spare the former. But the last failed on the only held-out seed, and its cost to an honest separated quarter is unmeasured.
+So it was removed; it is the commit "Try the majority's pull where a quarter's actions are separated". The bug is [open](../../bugs/open/bug-far-shifted-quarter-without-roles.md).
+
+## Unlike plants
+
+These runs had 12 rounds and a shift of 5 K. A policy with origins counts from each plant's own log, so a constant offset cancels. The cells are the worst correct plant's, with the shift and without.
+
+| Fleet | Site policies | Shared policy with contexts | `policy.onnx` |
+|---|---|---|---|
+| `field`, 8 sites, seed 9301 | 0%, 0% | -3%, -3% | **+33%**, -1% |
+| `buildings`, 12 sites, seed 9301 | +2%, +2% | +139%, +100% | +138%, +101% |
+| `buildings`, 12 sites, seed 9302 | -8%, -5% | +652%, +652% | **+26%**, -2% |
+
+So the shift does not reach the site policies, but it does reach the file without a context, which imitates the shifted plants too. No guard for that file was tried.
+The two `buildings` fleets show [losses that need no fault](../../bugs/open/bug-shared-policy-on-unlike-plants.md#further-fleets).

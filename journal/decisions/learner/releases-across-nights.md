@@ -44,7 +44,35 @@ The four cases pass on their own seeds and on seed 21, where the shifted night n
 | `buildings`, absence | 0.2% | 0.8%, 0.0% | 0.7%, 0.0% |
 | `standard`, growth | 0.2% | 26.3%, **0.8%** | 23.1%, 1.4% |
 
-The last misses the target of 90% for the site policies. Fleets of 12 and 24 sites, and the scenario `correction`, have not run.
+The last misses the target of 90% for the site policies.
+
+A second set of fleets, also of 4 sites, found [two worse releases after an absence](../../bugs/fixed/learner/bug-absence-worsens-shared-file.md). The first two rows are from before and after that fix, and the `hard` rows from before.
+The scenario `growth` had never run on `field` and `buildings`, whose logs have no `reward` column.
+
+| Form, scenario, seed | Largest rise in cost | Last saving | Fresh start |
+|---|---|---|---|
+| `field`, absence, 9101 | **41.7%**, then 0.0% | 0.2%, 0.1% | 0.2%, 0.1% |
+| `buildings`, absence, 9101 | **4.6%**, then 0.0% | 8.2%, 0.0% | 7.2%, 0.0% |
+| `hard`, absence, 9101 | 0.0% | 18.4%, 0.9% | 16.8%, 0.8% |
+| `hard`, growth, 9101 | 0.0% | 23.1%, **0.7%** | 16.8%, 0.8% |
+| `field`, growth, 9101 | 0.0% | **-8.0%**, 0.5% | 0.2%, 0.1% |
+| `buildings`, growth, 9101 | **4.7%** | 7.1%, 0.0% | 7.2%, 0.0% |
+| `standard`, absence, 9102 | 1.2% | 20.6%, 1.0% | 21.5%, 1.0% |
+
+Both large misses that remain are in [the file without a context](../../bugs/open/bug-shared-policy-on-unlike-plants.md#further-fleets). Fleets of 12 and 24 sites have not run.
+
+## First nights against 0.4.0
+
+A tester saw five of eight small first nights score 4 to 8 points below 0.4.0. Builds before and after each change show that the rules above cost nothing: three fleets score exactly as in 0.4.0 until
+[the noise on uploads](../site/row-disclosure.md). That noise then moved them by +7.6, +3.9 and +0.1 points, and the guards against shifted setpoints moved one by -0.7.
+
+| `standard`, 4 sites, 12 rounds, seed | 9401 | 9402 | 9403 | 9404 | 9405 |
+|---|---|---|---|---|---|
+| As shipped | -5 | -27 | 44 | 41 | 44 |
+| Without the noise | -15 | -34 | 42 | 42 | 44 |
+| Without those guards | -6 | -32 | 44 | 42 | 45 |
+
+So a tiny change of the uploads moves a night of four sites by up to 10 points either way, and neither change shows a mean loss. Nothing was changed. The tester's own eight fleets were not run again.
 
 ## What failed
 

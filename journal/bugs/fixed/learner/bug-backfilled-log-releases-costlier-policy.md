@@ -10,7 +10,7 @@ Case: `backfilled-log-releases-costlier-policy`. **Found by** a tester of the fi
 2. Night 2 proposed to drop the sizes, but kept the network's coordinates, in which a typical plant had a size other than 1. That changed every plant's policy, so the gate refused it, and the night trained under the false sizes.
 
 **Fixes.** Without a disturbance, a size needs two sensors that differ widely. By itself that gives -12.5% and -15.6%.
-A change of the sizes now keeps the policy of a plant of the median size. That matters where the load itself passes for a size, as with two summer logs among four.
+A change of the sizes now keeps the policy of a plant of the median size. That matters where the load itself passes for a size, as with two summer logs among four: three nights cost -12.2%, -12.8% and -12.8% without it, and -13.0%, -16.6% and -18.5% with it.
 
 **Limit.** New sizes are still proposed once a run. Among plants that really differ, they change the policy, and the gate can refuse them.
 
