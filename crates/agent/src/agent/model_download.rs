@@ -1,7 +1,5 @@
 //! Downloads the model that the site trains from.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use pessimist_ledger::Version;
 use pessimist_protocol::wire::SiteView;
@@ -10,9 +8,6 @@ use pessimist_types::Hash;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Agent;
-
-/// The longest wait for the next version's model. In a round that takes longer, the saved round trip does not matter.
-const PREFETCH_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// A request for the next version's model, whose reply arrives together with the announcement of that version.
 pub(super) struct Prefetch {
@@ -26,7 +21,7 @@ impl Agent<'_> {
             && self.prefetch.as_ref().is_none_or(|prefetch| prefetch.version != version)
         {
             let client = self.client.clone();
-            let request = tokio::spawn(async move { client.wait_for_model(version, PREFETCH_TIMEOUT).await.ok() });
+            let request = tokio::spawn(async move { client.prefetch_model(version).await });
             self.prefetch = Some(Prefetch { version, request: AbortOnDropHandle::new(request) });
         }
     }

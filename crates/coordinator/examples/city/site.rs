@@ -25,9 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::trace::Trace;
 
-/// These two are the agent's.
+/// The agent's.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const PREFETCH_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The part of a later cycle that the learner cannot interrupt. None of a first cycle can be interrupted.
 const UNINTERRUPTIBLE_SHARE: f64 = 0.25;
 const TRAINING_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -257,7 +256,7 @@ impl Site {
                         && prefetch.as_ref().is_none_or(|(prefetched, _)| *prefetched != version)
                     {
                         let client = self.client.clone();
-                        let request = async move { client.wait_for_model(version, PREFETCH_TIMEOUT).await.ok() };
+                        let request = async move { client.prefetch_model(version).await };
                         prefetch = Some((version, AbortOnDropHandle::new(tokio::spawn(request))));
                     }
                     views.changed().await?;

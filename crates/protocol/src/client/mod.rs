@@ -4,6 +4,7 @@ mod calls;
 mod diagnosis;
 mod exchange;
 mod multiplexing;
+mod prefetch;
 mod proxy;
 mod shared_link;
 mod staging;
