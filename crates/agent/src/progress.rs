@@ -23,9 +23,6 @@ const MIN_CPU_TIME: Duration = Duration::from_millis(10);
 const MIN_SENT_FRACTION: f64 = 0.02;
 /// The shortest wait of a long poll, unless the liveness timeout needs a shorter one.
 const MIN_POLL_WAIT: Duration = Duration::from_millis(400);
-/// The wait that each active site adds to a long poll. It limits a fleet to 5,000 repeated polls a second, as far as
-/// the liveness timeout allows.
-const POLL_WAIT_PER_SITE: Duration = Duration::from_micros(200);
 
 /// Returns how long a site may train for `round`. There is no limit until the site is late for it.
 ///
@@ -184,9 +181,8 @@ impl ProgressTracker {
     pub fn compute_poll_wait_ms(&self, timing: &RoundTiming, now: Instant) -> u64 {
         let max_wait = Duration::from_millis((timing.liveness_timeout_ms / 4).clamp(50, 10_000));
         let min_wait = MIN_POLL_WAIT.max(self.durations.iter().flatten().sum::<Duration>() / 2);
-        let fleet_wait = (POLL_WAIT_PER_SITE * self.active_site_count).min(2 * max_wait);
         let wait = self.last_cycle_start.map_or(max_wait, |start| (now - start).max(min_wait).min(max_wait));
-        wait.max(fleet_wait).as_millis() as u64
+        (wait.as_millis() as u64).max(RoundTiming::compute_fleet_poll_wait_ms(self.active_site_count))
     }
 
     pub fn estimate_progress(&self, now: Instant) -> Option<SiteProgress> {

@@ -260,3 +260,16 @@ fn late_upload_reports_no_round_that_may_never_have_opened() {
     state.apply_record(&Record::Upload(late_upload)).unwrap();
     assert_eq!(state.get_history().round, 1);
 }
+
+#[test]
+fn poll_wait_grows_with_the_fleet_and_stays_within_half_of_the_liveness_timeout() {
+    let (round, timing) = (create_view(&create_chain(1)[0]).round.unwrap(), RoundTiming::default());
+    for (active_site_count, expected_wait_ms, expected_timeout_ms) in
+        [(120, 400, 10_000), (15_000, 3000, 10_000), (40_000, 8000, 16_000), (200_000, 10_000, 20_000)]
+    {
+        let (mut tracker, now) = (ProgressTracker::default(), Instant::now());
+        tracker.start_cycle(&Round { active_site_count, ..round.clone() }, now);
+        assert_eq!(tracker.compute_poll_wait_ms(&timing, now), expected_wait_ms);
+        assert_eq!(timing.compute_liveness_timeout_ms(active_site_count), expected_timeout_ms);
+    }
+}

@@ -150,7 +150,9 @@ pub(crate) fn can_train(report: &SiteReport, status: &ClusterStatus, now_ms: u64
 fn find_silence(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Option<Problem> {
     let Some(seen_at_ms) = report.seen_at_ms else { return Some(Problem::new("is not connected", CONNECTION_REMEDY)) };
     let active_run = status.run.as_ref().filter(|run| run.finished_at_ms.is_none());
-    let run_deadline_ms = active_run.map(|run| seen_at_ms.max(run.started_at_ms) + run.timing.liveness_timeout_ms);
+    let run_deadline_ms = active_run.map(|run| {
+        seen_at_ms.max(run.started_at_ms) + run.timing.compute_liveness_timeout_ms(status.state.active_site_count)
+    });
     let is_unreachable = now_ms > (seen_at_ms + IDLE_HEARTBEAT_TIMEOUT_MS).min(run_deadline_ms.unwrap_or(u64::MAX));
     let summary = format!("has been silent for {}", format_interval(seen_at_ms, now_ms));
     is_unreachable.then(|| Problem::new(summary, CONNECTION_REMEDY))

@@ -74,9 +74,25 @@ The first figures of the block cache are from simultaneous runs of 2,400 sites w
 the replicas took 470 to 730 MB instead of 270 to 430. Each blocking thread keeps about 3 MB resident, and an overloaded node has over a hundred. On the idle machine, huge pages,
 the block cache and mimalloc for blocks of up to 256 kB together gave 4.0 ms instead of 4.5, and 1,530 MB instead of 1,250.
 
+### Fewer requests
+
+On a network that is limited by packets, a request costs three to five packets (computed), of the 111 that a night took for each upload. Neither change was measured by itself.
+
+- **A large fleet's request for the next model waits for up to 30 s**, for as long as the site's polls go to the same node. After 2.5 s it had ended with `not_found`, so
+  every site that waited longer for the round's end made a second request.
+- **The liveness timeout grows with the fleet above 25,000 sites**, so repeated polls stay at 5,000 a second. They were 8,000 with 40,000 sites and 10,000 with 50,000.
+  In return, such a fleet notices a dead site after 16 to 20 s instead of 10, and a waiting site notices a paused node 3 to 5 s later.
+
+### What stands in the way
+
+- **The profile is flat and limited by memory.** Outside scoring, the largest part is HTTP/2 with TLS and TCP, a tenth.
+- **A request with a body leaves the client in two writes, and an upload in three** (`strace`). h2 gives a new stream its capacity only when it sends the headers, and reqwest offers
+  no place to join the writes. A client on hyper itself would save a packet and a wake-up at each end.
+- **The poll that announces a round repeats itself**: it has the manifest, the same manifest inside a decision record, and the node's certificates.
+
 Not built:
 
-- **Longer polls for a site that has reported.** They would save up to two polls an upload in rounds of 10 s, but the poll is also how a site notices a paused node.
+- **Longer polls below 25,000 sites.** The poll is also how a waiting site notices a paused node.
 - **Forwarding a health only when it changes.** A site that alternates between two nodes could leave a replica with the wrong one, and compression saves nearly as much.
 - **Compressed Raft entries.** With six shards the leader sends 1.1 kB an upload (computed), far less than the scores that it receives.
 - **Link-time optimization**, which was not measured.

@@ -68,3 +68,15 @@ The second kill was a mistake of the benchmark. The slowest 1% of that night's u
 2. **The leader's serial part** is 40 to 50% of a round.
 3. **A site that moves leaves its connection open for 90 s**, so shards reach 19,000 descriptors with 8,300 sites.
 4. **The grace of 15% ends before the paced uploads do**, so a round merges fewer than 95%.
+
+## Work that no shard relieves
+
+[The cost of requests](request-cost.md#after-040) has the changes and their gains. Before them, these grew with the whole fleet on each node:
+
+| Work | With 50,000 sites, before | Now |
+|---|---|---|
+| Every node applies every upload, on one thread | 4.5 s a round, of which 1 s from the seal to the publication | 1.4 s, and 0.4 to 0.6 s |
+| Every node decodes a closed round's missing sites for each late upload | Quadratic | Skipped |
+| Each replica fetches each shard's heartbeats | 33 round trips after an opening | 5 |
+| Repeated polls | 10,000 a second | 5,000 |
+| Every node scans the pending uploads every 5 s | On an async worker | On a blocking thread |

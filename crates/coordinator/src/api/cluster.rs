@@ -143,8 +143,8 @@ async fn get_status(
         })
     })?;
     let timing = status.run.as_ref().map_or_else(RoundTiming::default, |run| run.timing);
-    status.live_site_count =
-        coordinator.heartbeats.count_live_sites(coordinator.task, Duration::from_millis(timing.liveness_timeout_ms));
+    let liveness_timeout = Duration::from_millis(timing.compute_liveness_timeout_ms(status.state.active_site_count));
+    status.live_site_count = coordinator.heartbeats.count_live_sites(coordinator.task, liveness_timeout);
     Ok(Json(status))
 }
 

@@ -161,8 +161,9 @@ pub(super) fn compute_seal_time(
     let cap_ms = limit_wait(max_wait_ms);
     let target_wait_ms = arrival_ms + spare_ms.max(round_ms / RESERVED_WAIT_DIVISOR);
     let target_end_ms = limit_wait(finish_by_ms.map_or(target_wait_ms, |_| target_wait_ms.min(max_wait_ms)));
+    let liveness_timeout_ms = timing.compute_liveness_timeout_ms(round.active_site_count);
     // The congestion that lengthens a round delays the heartbeats too.
-    let live_since_ms = input.now_ms.saturating_sub(timing.liveness_timeout_ms.max(2 * round_ms));
+    let live_since_ms = input.now_ms.saturating_sub(liveness_timeout_ms.max(2 * round_ms));
     let mut live_count = round.reported_count;
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
 
@@ -182,10 +183,10 @@ pub(super) fn compute_seal_time(
         let assumed_ms = clock.first_quorum_at_ms.filter(|_| !has_recent_upload).unwrap_or(input.now_ms);
         let seen_at_ms = activity.map_or(assumed_ms, |activity| activity.seen_at_ms).min(input.now_ms);
         let heartbeat_age_ms = input.now_ms - seen_at_ms;
-        if heartbeat_age_ms >= timing.liveness_timeout_ms {
+        if heartbeat_age_ms >= liveness_timeout_ms {
             continue;
         }
-        let expiry_ms = to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms));
+        let expiry_ms = to_round_time(seen_at_ms.saturating_add(liveness_timeout_ms));
         let has_uploaded = site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run));
         let progress = activity.and_then(|activity| activity.progress);
         let Some(progress) = progress.filter(|progress| Some(progress.round) > site.statistics.last_upload_round)

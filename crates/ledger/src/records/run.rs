@@ -64,7 +64,8 @@ pub struct RoundTiming {
     pub grace_percent: u32,
     /// A round may always be extended this long past its quorum for such sites.
     pub min_grace_ms: u64,
-    /// A site that has sent no heartbeat for this long is not waited for.
+    /// A site that has sent no heartbeat for this long is not waited for. In a large fleet, it is at least 0.4 ms for
+    /// each active site, up to 20 s.
     pub liveness_timeout_ms: u64,
     /// A site stops training after this long and uploads what it has.
     pub training_timeout_ms: u64,
@@ -80,6 +81,19 @@ impl Default for RoundTiming {
             liveness_timeout_ms: 10_000,
             training_timeout_ms: 600_000,
         }
+    }
+}
+
+impl RoundTiming {
+    /// Returns the shortest wait of a long poll, which limits a fleet of up to 50,000 sites to 5,000 repeated polls a
+    /// second.
+    pub fn compute_fleet_poll_wait_ms(active_site_count: u32) -> u64 {
+        u64::from(active_site_count / 5).min(10_000)
+    }
+
+    /// Returns `liveness_timeout_ms`, or the time of two such polls if that is longer.
+    pub fn compute_liveness_timeout_ms(&self, active_site_count: u32) -> u64 {
+        self.liveness_timeout_ms.max(2 * Self::compute_fleet_poll_wait_ms(active_site_count))
     }
 }
 
