@@ -10,6 +10,7 @@
 
 mod tensors;
 
+use std::cell::RefCell;
 use std::io;
 
 pub use tensors::{MAGIC as TENSOR_MAGIC, create_tensor_patch};
@@ -29,14 +30,18 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 type Word = [u8; 2];
 
+thread_local! {
+    /// Creating a context queries the processor, which a virtual machine makes slower than a small frame.
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid").into();
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = DCtx::create().into();
+}
+
 struct FrameWriter {
     patch: Vec<u8>,
-    compressor: Compressor<'static>,
 }
 
 struct FrameReader<'a> {
     frames: &'a [u8],
-    context: DCtx<'a>,
 }
 
 fn create_malformed_error() -> io::Error {
@@ -44,12 +49,12 @@ fn create_malformed_error() -> io::Error {
 }
 
 impl FrameWriter {
-    fn new(magic: &[u8]) -> io::Result<Self> {
-        Ok(Self { patch: magic.to_vec(), compressor: Compressor::new(COMPRESSION_LEVEL)? })
+    fn new(magic: &[u8]) -> Self {
+        Self { patch: magic.to_vec() }
     }
 
     fn write_frame(&mut self, bytes: &[u8], prefix: &[u8]) -> io::Result<()> {
-        let frame = self.compressor.compress_with_prefix(bytes, prefix)?;
+        let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress_with_prefix(bytes, prefix))?;
         self.patch.extend((frame.len() as u32).to_le_bytes());
         self.patch.extend(frame);
         Ok(())
@@ -67,16 +72,17 @@ impl FrameWriter {
 
 impl<'a> FrameReader<'a> {
     fn new(frames: &'a [u8]) -> Self {
-        Self { frames, context: DCtx::create() }
+        Self { frames }
     }
 
-    fn read_frame(&mut self, prefix: &'a [u8]) -> io::Result<Vec<u8>> {
+    fn read_frame(&mut self, prefix: &[u8]) -> io::Result<Vec<u8>> {
         let length = self.frames.split_off(..4).and_then(|bytes| bytes.first_chunk().copied());
         let frame = length.and_then(|length| self.frames.split_off(..u32::from_le_bytes(length) as usize));
         let frame = frame.ok_or_else(create_malformed_error)?;
         let size_bytes = Decompressor::upper_bound(frame).map_or(MAX_FILE_BYTES, |size| size.min(MAX_FILE_BYTES));
         let mut bytes = Vec::with_capacity(size_bytes);
-        let result = self.context.ref_prefix(prefix).and_then(|_| self.context.decompress(&mut bytes, frame));
+        // No safetensors header begins like a structured dictionary, so this reads `prefix` as plain bytes.
+        let result = DECOMPRESSOR.with_borrow_mut(|context| context.decompress_using_dict(&mut bytes, frame, prefix));
         result.map(|_| bytes).map_err(|_| create_malformed_error())
     }
 
@@ -110,7 +116,7 @@ fn align_words(base_data: &[u8], word_count: usize) -> Vec<Word> {
 
 pub fn create_patch(base: &[u8], file: &[u8]) -> io::Result<Vec<u8>> {
     let ((base_header, base_data), (header, data)) = (split_file(base), split_file(file));
-    let mut writer = FrameWriter::new(MAGIC)?;
+    let mut writer = FrameWriter::new(MAGIC);
     writer.write_frame(header, base_header)?;
     writer.write_differences(data.as_chunks().0, &align_words(base_data, data.len() / 2))?;
     Ok(writer.patch)

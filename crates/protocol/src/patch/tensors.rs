@@ -182,7 +182,7 @@ impl Part {
 pub fn create_tensor_patch(base: &[u8], file: &[u8]) -> io::Result<Vec<u8>> {
     let Some(parts) = list_parts(base, file) else { return super::create_patch(base, file) };
     let ((base_header, base_data), (header, mut data)) = (split_file(base), split_file(file));
-    let mut writer = FrameWriter::new(MAGIC)?;
+    let mut writer = FrameWriter::new(MAGIC);
     writer.write_frame(header, base_header)?;
     writer.write_frame(&postcard::to_stdvec(&parts).map_err(io::Error::other)?, &[])?;
     for part in &parts {
