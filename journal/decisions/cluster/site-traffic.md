@@ -96,9 +96,11 @@ The policy's output moved by 0.4 to 2% of its change in a round. These are the s
 | Form | Seed 91001 | 91002 | 91003 |
 |---|---|---|---|
 | Standard | 0.610, 0.613 | 0.652, 0.644 | 0.573, 0.576 |
-| Hard | 0.274, 0.370 | 0.398, 0.391 |  |
+| Hard | 0.274, 0.370 | 0.398, 0.391 | 0.318, 0.283 |
 | Field | 0.358, 0.361 | 0.389, 0.396 | 0.454, 0.454 |
-| Buildings | 0.773, 0.774 |  |  |
+| Buildings | 0.773, 0.774 | 0.746, 0.744 | |
+
+The mean change is +0.005, with a standard error of 0.010. Outside the hard form, no fleet moved by more than 0.009.
 
 ## Not built
 
