@@ -50,6 +50,21 @@ pub(super) fn sanitize_evidence(evidence: Evidence) -> Evidence {
     }
 }
 
+struct UploadList {
+    hash: Hash,
+    compressed_bytes: Vec<u8>,
+}
+
+impl UploadList {
+    fn new(uploads: &[MergedUpload], has_evidence_list: bool) -> Self {
+        let bytes = match has_evidence_list {
+            true => encode_upload_list(uploads),
+            false => serde_json::to_vec(uploads).expect("an upload list has no maps"),
+        };
+        Self { hash: Hash::digest_bytes(&bytes), compressed_bytes: miniz_oxide::deflate::compress_to_vec(&bytes, 2) }
+    }
+}
+
 impl Ledger<'_> {
     pub(super) fn publish_initial_version(
         &mut self,
@@ -128,8 +143,8 @@ impl Ledger<'_> {
 
         let number = self.state.next_version;
         let mut uploads = Vec::new();
-        for (receipt, resolution) in resolutions {
-            if let Resolution::Merged { evidence, .. } = resolution {
+        for (receipt, resolution) in &resolutions {
+            if let Resolution::Merged { evidence, .. } = *resolution {
                 let Receipt { site, round, hash, base_version, .. } = receipt.clone();
                 assert!(
                     base_version < number && !is_stale(base_version, number - 1),
@@ -137,8 +152,15 @@ impl Ledger<'_> {
                 );
                 uploads.push(MergedUpload { site, round, hash, base_version, evidence });
             }
-            self.resolve_upload(SEALED, &receipt, resolution)?;
         }
+        // Encoding a large fleet's list takes a third as long as resolving its uploads.
+        let has_evidence_list = self.has_version_5_rules();
+        let upload_list = std::thread::scope(|scope| {
+            let encoder = scope.spawn(|| UploadList::new(&uploads, has_evidence_list));
+            (resolutions.into_iter())
+                .try_for_each(|(receipt, resolution)| self.resolve_upload(SEALED, &receipt, resolution))
+                .map(|()| encoder.join().expect("an upload list has no maps"))
+        })?;
         for receipt in WAITING.list_all(self.store)? {
             if is_stale(receipt.base_version, number) {
                 self.resolve_upload(WAITING, &receipt, RejectionReason::Stale.into())?;
@@ -152,7 +174,7 @@ impl Ledger<'_> {
             is_untrained: !is_trained,
             ..create_manifest(VersionKind::Merged, &run, &model, check_id, score)
         };
-        let version = self.append_version(manifest, &uploads, now_ms)?;
+        let version = self.append_listed_version(manifest, &uploads, upload_list, now_ms)?;
         self.save_blob(BlobKind::Model, model)?;
         self.replace_merge_state(merge_state)?;
 
@@ -204,21 +226,28 @@ impl Ledger<'_> {
         uploads: &[MergedUpload],
         now_ms: u64,
     ) -> Outcome<Version> {
+        self.append_listed_version(manifest, uploads, UploadList::new(uploads, self.has_version_5_rules()), now_ms)
+    }
+
+    fn append_listed_version(
+        &mut self,
+        manifest: Manifest,
+        uploads: &[MergedUpload],
+        upload_list: UploadList,
+        now_ms: u64,
+    ) -> Outcome<Version> {
         let parent = self.state.latest_version.map(|version| get_existing_version(self.store, version)).transpose()?;
-        let upload_list = if self.has_version_5_rules() {
+        if self.has_version_5_rules() {
             let evidence = uploads.iter().map(|upload| upload.evidence).collect();
             EVIDENCE_LISTS.put_record(self.store, &self.state.next_version, &evidence)?;
-            encode_upload_list(uploads)
-        } else {
-            serde_json::to_vec(uploads).expect("an upload list has no maps")
-        };
+        }
         let manifest = Manifest {
             version: self.state.next_version,
             epoch: self.state.epoch,
             parent_version: self.state.latest_version,
             parent_hash: parent.map(|parent| parent.hash),
             upload_count: uploads.len() as u32,
-            upload_list_hash: Hash::digest_bytes(&upload_list),
+            upload_list_hash: upload_list.hash,
             published_at_ms: now_ms,
             ..manifest
         };
@@ -226,11 +255,7 @@ impl Ledger<'_> {
         if let Some(keys) = Keyring::load_keys(self.store)?.filter(|_| !self.has_version_5_rules()) {
             bytes = keys.sign_json(bytes);
         }
-        UPLOAD_LISTS.put_record(
-            self.store,
-            &manifest.version,
-            &miniz_oxide::deflate::compress_to_vec(&upload_list, 2),
-        )?;
+        UPLOAD_LISTS.put_record(self.store, &manifest.version, &upload_list.compressed_bytes)?;
         self.cache_score(&manifest.check_id, manifest.model_hash, manifest.score)?;
         self.save_manifest(&manifest, &bytes)?;
         self.state.last_allocated_at_ms = now_ms;
