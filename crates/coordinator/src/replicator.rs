@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use pessimist_ledger::{Blob, Node, NodeId, NodeRole, Queries, count_required_copies};
+use pessimist_protocol::delta::{MAX_FILE_BYTES, apply_delta, create_delta};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ApiError, ErrorCode};
 use pessimist_types::Hash;
@@ -148,15 +149,43 @@ impl BlobReplicator {
 
     /// Makes a model or a merge state durable on f+1 replicas. The other replicas fetch it after the commit.
     pub async fn store_version_blob(&self, bytes: Bytes) -> Result<Blob> {
+        self.store_successor_blob(bytes, None).await
+    }
+
+    /// [`Self::store_version_blob`] for a blob that is mostly equal to the version blob `base_hash`.
+    pub async fn store_successor_blob(&self, bytes: Bytes, base_hash: Option<Hash>) -> Result<Blob> {
         let key = BlobKey::for_version(Hash::digest_bytes(&bytes));
         self.version_blobs.get_or_load(key.hash, async { Ok::<_, Error>(bytes.clone()) }).await?;
-        let copy = BlobCopy::from_blob(key, bytes.clone());
+        let mut copy = BlobCopy::from_blob(key, bytes.clone());
+        if let Some(base_hash) = base_hash.filter(|_| bytes.len() <= MAX_FILE_BYTES) {
+            let file = bytes.clone();
+            let delta = self.process_own_blob(base_hash, move |base| create_delta(base, &file)).await;
+            copy.delta = delta.map(|delta| (base_hash, delta));
+        }
         let result = self.store_copies(&copy, self.blobs.write_blob(key, bytes)).await;
         // Full disks are no cause for another leader.
         if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Unavailable) {
             self.failed_store_count.fetch_add(1, Ordering::Relaxed);
         }
         result.map(|holders| Blob { hash: key.hash, size_bytes: copy.count_bytes(), holders })
+    }
+
+    /// Stores the blob that `delta` makes of the version blob `base_hash`. Returns false if this node cannot apply it.
+    pub async fn receive_delta(&self, key: BlobKey, base_hash: Hash, delta: Bytes) -> Result<bool> {
+        let Some(bytes) = self.process_own_blob(base_hash, move |base| apply_delta(base, &delta)).await else {
+            return Ok(false);
+        };
+        Ok(self.blobs.write_blob(key, bytes).await.map(|()| true)?)
+    }
+
+    /// Returns `None` if this node has no valid copy of the version blob `hash`, or if `process_blob` fails.
+    async fn process_own_blob(
+        &self,
+        hash: Hash,
+        process_blob: impl FnOnce(&[u8]) -> std::io::Result<Vec<u8>> + Send + 'static,
+    ) -> Option<Bytes> {
+        let blob = self.blobs.read_blob(BlobKey::for_version(hash), &self.read_buffers).await.ok()?;
+        tokio::task::spawn_blocking(move || process_blob(&blob.bytes)).await.ok()?.ok().map(Bytes::from)
     }
 
     /// Returns a model or a merge state from memory, from the disk or from another node.

@@ -6,6 +6,7 @@
 mod administration;
 mod client;
 pub mod compression;
+pub mod delta;
 mod handshakes;
 pub mod patch;
 pub mod pki;

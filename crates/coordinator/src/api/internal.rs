@@ -79,6 +79,10 @@ async fn store_copy(
         let copies = decode_value(&body).map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
         drop(body);
         coordinator.blobs.receive_copies(copies).await?
+    } else if let Some(base_hash) = query.base_hash {
+        let delta = axum::body::to_bytes(body, query.size_bytes as usize).await;
+        let delta = delta.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
+        if coordinator.replicator.receive_delta(key, base_hash, delta).await? { Vec::new() } else { vec![0] }
     } else {
         let mut writer = coordinator.blobs.create_writer(key, query.size_bytes).await?;
         writer.append_body(&mut body.into_data_stream(), std::future::pending()).await?;

@@ -40,6 +40,7 @@ impl Driver {
         let evaluation_states = Arc::clone(&collector.evaluation_states);
         let revoked_sites = self.list_revoked_sites(&sealed, &evaluation_states)?;
         let (merge_check, parent) = (check.clone(), coordinator.get_version(sealed.round.base_version)?.manifest);
+        let state_hash = coordinator.read_ledger(|ledger| ledger.get_state())?.merge_state;
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
             use_check(&merge_check, |check| {
@@ -65,8 +66,8 @@ impl Driver {
             let refusal_state = files.pop();
             self.set_phase(DriverPhase::Checking);
             let start = coordinator.metrics.record_phase("merging", start);
-            let blobs = try_join_all(files.into_iter().map(|bytes| coordinator.replicator.store_version_blob(bytes)));
-            (start, blobs.await, refusal_state)
+            let store_blob = |(bytes, base_hash)| coordinator.replicator.store_successor_blob(bytes, base_hash);
+            (start, try_join_all(files.into_iter().zip([None, state_hash]).map(store_blob)).await, refusal_state)
         };
         let (decision, (start, blobs, refusal_state)) = tokio::join!(decide_round, store_blobs);
         let (mut decision, blobs) = (decision?, blobs?);
@@ -91,7 +92,7 @@ impl Driver {
         if let (Command::SubmitCandidate(submission), Some(bytes)) = (&mut command, refusal_state)
             && coordinator.read_ledger(|ledger| is_candidate_refused(ledger, submission))?
         {
-            submission.refusal_state = Some(coordinator.replicator.store_version_blob(bytes).await?);
+            submission.refusal_state = Some(coordinator.replicator.store_successor_blob(bytes, state_hash).await?);
         }
         coordinator.metrics.record_phase("checking", start);
         self.set_phase(DriverPhase::Publishing);

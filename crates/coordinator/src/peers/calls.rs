@@ -52,16 +52,24 @@ pub struct BlobCopy {
     body: Bytes,
     /// Empty for a blob.
     uploads: Vec<SmallUpload>,
+    /// The hash of a version blob, and the delta from it to `body`.
+    pub delta: Option<(Hash, Bytes)>,
 }
 
 impl BlobCopy {
     pub fn from_blob(key: BlobKey, bytes: Bytes) -> Self {
-        Self { key, placement_hash: key.hash, body: bytes, uploads: Vec::new() }
+        Self { key, placement_hash: key.hash, body: bytes, uploads: Vec::new(), delta: None }
     }
 
     pub fn from_uploads(uploads: Vec<SmallUpload>, placement_hash: Hash) -> Self {
         let copies = uploads.iter().map(|upload| upload.patch.clone().unwrap_or_else(|| upload.to_whole_copy()));
-        Self { key: uploads[0].key, placement_hash, body: encode_value(&Vec::from_iter(copies)).into(), uploads }
+        Self {
+            key: uploads[0].key,
+            placement_hash,
+            body: encode_value(&Vec::from_iter(copies)).into(),
+            uploads,
+            delta: None,
+        }
     }
 
     pub fn count_bytes(&self) -> u64 {
@@ -92,19 +100,29 @@ impl Peer {
         } else {
             None
         };
-        let send_body = |body: Bytes| {
-            let query =
-                CopyQuery { size_bytes: body.len() as u64, relay_to: relay_to.clone(), is_batch: !uploads.is_empty() };
+        let send_body = |body: Bytes, base_hash| {
+            let query = CopyQuery {
+                size_bytes: body.len() as u64,
+                relay_to: relay_to.clone(),
+                is_batch: !uploads.is_empty(),
+                base_hash,
+            };
             let starts = (0..body.len()).step_by(CHUNK_BYTES);
             let chunks = starts.map(move |start| Ok(body.slice(start..body.len().min(start + CHUNK_BYTES))));
             self.stream_copy(*key, query, futures::stream::iter(chunks))
         };
-        let CopyReply { node_id, missing_indices } = send_body(body.clone()).await?;
+        if let Some((base_hash, delta)) = &copy.delta {
+            let reply = send_body(delta.clone(), Some(*base_hash)).await?;
+            if reply.missing_indices.is_empty() {
+                return Ok(reply.node_id);
+            }
+        }
+        let CopyReply { node_id, missing_indices } = send_body(body.clone(), None).await?;
         if !missing_indices.is_empty() {
             let missing_uploads = missing_indices.iter().filter_map(|&index| uploads.get(index));
             let whole_copies = Vec::from_iter(missing_uploads.map(SmallUpload::to_whole_copy));
             self.copy_counters.missing_base_count.inc_by(whole_copies.len() as u64);
-            if send_body(encode_value(&whole_copies).into()).await?.node_id != node_id {
+            if send_body(encode_value(&whole_copies).into(), None).await?.node_id != node_id {
                 return Err(self.create_error(ErrorCode::Unavailable, "its disk was replaced during the copy"));
             }
         }

@@ -30,13 +30,15 @@ pub struct CopyQuery {
     pub relay_to: Option<String>,
     /// The body is a list of `UploadCopy`.
     pub is_batch: bool,
+    /// The body is a `pessimist_protocol::delta` from this version blob.
+    pub base_hash: Option<Hash>,
 }
 
 /// Confirms a durable copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CopyReply {
     pub node_id: NodeId,
-    /// The patches of a batch that the node could not apply. It has not stored those uploads.
+    /// The patches of a batch that the node could not apply. It has not stored those uploads. A delta has the index 0.
     pub missing_indices: Vec<usize>,
 }
 

@@ -1,9 +1,9 @@
-//! Rounds of a fleet whose nodes score without the sites' records, and the merge state of a refused round.
+//! Rounds of a fleet whose nodes score without the sites' records, and the copies of the merge state.
 
 use futures::{StreamExt, stream};
 use pessimist_ledger::{Round, RoundStatus};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, has_content, wait_until};
 
 async fn send_uploads(cluster: &Cluster, round: &Round, site_indices: std::ops::Range<u32>) {
     let send_upload = async |index| drop(cluster.send_upload(index as usize, round).await);
@@ -49,4 +49,20 @@ async fn refused_round_replaces_the_merge_state() {
     cluster.set_candidate_behavior("echo 50").await;
     assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Refused);
     assert_ne!(get_merge_state().await, earlier_state);
+}
+
+#[tokio::test]
+async fn merge_state_is_copied_whole_to_a_node_without_the_base_of_its_delta() {
+    let cluster = Cluster::start_with_sites(1).await;
+    cluster.start_run(3).await;
+    cluster.complete_round(1).await;
+    let get_merge_state = async || cluster.administrator.get_status().await.unwrap().state.merge_state.unwrap();
+    let (base, leader) = (get_merge_state().await, cluster.find_leader().await);
+    let count_copies = |hash| (0..3).filter(|&index| has_content(cluster.get_model_path(index, hash), hash)).count();
+    wait_until("every node has the state", async || (count_copies(base) == 3).then_some(())).await;
+    for index in (0..3).filter(|&index| index != leader) {
+        std::fs::remove_file(cluster.get_model_path(index, base)).unwrap();
+    }
+    assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Published);
+    assert!(count_copies(get_merge_state().await) >= 2);
 }
