@@ -30,7 +30,7 @@ use crate::runtime::{convert_to_ms, get_now_ms};
 pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause after a connection that has taken the last descriptor.
-const MAX_ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+const MAX_ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 /// The most handshakes in progress on a listener that no fleet connects to.
 const DEFAULT_MAX_HANDSHAKE_COUNT: usize = 256;
 /// Closes the connection of a peer that takes no byte of a response for this long.
@@ -221,7 +221,7 @@ pub struct TlsListener {
     pending_handshakes: PendingHandshakes,
     max_handshake_count: usize,
     descriptor_limit: u64,
-    observe_accept: Box<dyn Fn(u64) + Send + Sync>,
+    observe_accept: Box<dyn Fn(usize, bool) + Send + Sync>,
     /// The end of a pause in which new connections wait in the kernel's backlog.
     paused_until: Option<tokio::time::Instant>,
 }
@@ -239,17 +239,18 @@ impl TlsListener {
             pending_handshakes: PendingHandshakes::default(),
             max_handshake_count: DEFAULT_MAX_HANDSHAKE_COUNT,
             descriptor_limit: u64::MAX,
-            observe_accept: Box::new(|_| ()),
+            observe_accept: Box::new(|_, _| ()),
             paused_until: None,
         }
     }
 
     /// Keeps the process below `descriptor_limit` open descriptors. Each new connection calls `observe_accept` with the
-    /// number of its descriptor, so that the caller can free another. Handshakes get half of the descriptors.
+    /// number of handshakes in progress, and with whether the limit is near, so that the caller can free a descriptor.
+    /// Handshakes get half of the descriptors.
     pub fn with_descriptor_limit(
         self,
         descriptor_limit: u64,
-        observe_accept: impl Fn(u64) + Send + Sync + 'static,
+        observe_accept: impl Fn(usize, bool) + Send + Sync + 'static,
     ) -> Self {
         let max_handshake_count = (descriptor_limit / 2) as usize;
         Self { descriptor_limit, max_handshake_count, observe_accept: Box::new(observe_accept), ..self }
@@ -277,8 +278,8 @@ impl Listener for TlsListener {
                 (stream, address) = Listener::accept(&mut self.listener), if self.paused_until.is_none() => {
                     // POSIX assigns the lowest unused number.
                     let descriptor = stream.as_raw_fd() as u64;
-                    (self.observe_accept)(descriptor);
                     self.paused_until = compute_accept_pause(descriptor, self.descriptor_limit).map(|pause| tokio::time::Instant::now() + pause);
+                    (self.observe_accept)(self.handshakes.len(), self.paused_until.is_some());
                     if descriptor >= self.descriptor_limit
                         || self.handshakes.len() >= self.max_handshake_count && !self.pending_handshakes.evict_handshake(address.ip())
                     {

@@ -2,7 +2,6 @@
 //! See journal/decisions/cluster/admission.md.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use tokio::time::Instant;
 use super::access::ReadCaller;
 use super::connection_socket::ConnectionSocket;
 use super::key_budget::{acquire_read_slot, attach_guard};
+use super::site_slots::{MAX_HOLD_TIME, SiteSlots, SlotPurpose};
 use super::transfer_window::{TransferSlot, TransferWindow};
 use crate::batcher::Batcher;
 use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
@@ -32,9 +32,6 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const UPLOAD_BUDGET_BYTES: usize = 1024 * MAX_SEGMENT_UPLOAD_BYTES as usize;
 /// The least size that an upload counts as in `UPLOAD_BUDGET_BYTES`.
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
-/// How long a transfer between a site and this node holds its slot at most. A slower one is limited by the site's own
-/// link, and adds little to the node's load.
-const MAX_TRANSFER_HOLD_TIME: Duration = Duration::from_secs(1);
 /// The long-term interval between two changes of one site's hold. Each is a decision that every site stores for good.
 const HOLD_CHANGE_INTERVAL: Duration = Duration::from_secs(60);
 /// The changes of its hold that a site may make without that interval.
@@ -49,8 +46,7 @@ const MAX_COUNTED_REPLY_BYTES: u32 = REPLY_BUDGET_BYTES / 8;
 pub struct Admission {
     upload_bytes: Arc<Semaphore>,
     pub transfers: Arc<TransferWindow>,
-    /// The slots of the sites that may send an upload now, each with the time at which it expires.
-    upload_grants: Arc<Mutex<HashMap<SiteId, (Instant, TransferSlot)>>>,
+    site_slots: SiteSlots,
     /// When each site's next change of its hold would start without the burst.
     next_hold_change_at: Mutex<HashMap<SiteId, Instant>>,
     site_barriers: Batcher<(), (), ()>,
@@ -69,7 +65,7 @@ impl Default for Admission {
         Self {
             upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(),
             transfers: Arc::default(),
-            upload_grants: Arc::default(),
+            site_slots: SiteSlots::default(),
             next_hold_change_at: Mutex::default(),
             site_barriers,
             site_reads,
@@ -91,36 +87,32 @@ impl Admission {
         wait_in_queue(self.transfers.acquire_slot()).await?.ok_or_else(|| Error::new(ErrorCode::Unavailable, message))
     }
 
-    /// Waits for a slot, which lasts until the reply has left `socket`.
-    pub async fn admit_download(&self, socket: ConnectionSocket) -> Result<()> {
+    /// Waits for a slot. It lasts until the reply has left `socket`, or until the upload of `training_site` has arrived.
+    pub async fn admit_download(&self, socket: ConnectionSocket, training_site: Option<&SiteId>) -> Result<()> {
         let slot = self.acquire_transfer_slot().await?;
-        tokio::spawn(tokio::time::timeout(MAX_TRANSFER_HOLD_TIME, async move {
-            socket.wait_for_delivery().await;
-            drop(slot);
-        }));
+        if let Some(site) = training_site.filter(|_| self.site_slots.should_hold_cycle()) {
+            self.site_slots.hold_slot(site.clone(), slot, SlotPurpose::Cycle);
+        } else {
+            tokio::spawn(tokio::time::timeout(MAX_HOLD_TIME, async move {
+                socket.wait_for_delivery().await;
+                drop(slot);
+            }));
+        }
         Ok(())
     }
 
     /// Waits for a slot, which lasts until the upload of `site` has arrived.
     pub async fn grant_upload(&self, site: SiteId) -> Result<()> {
-        let slot = self.acquire_transfer_slot().await?;
-        let (grants, expires_at) = (self.upload_grants.clone(), Instant::now() + MAX_TRANSFER_HOLD_TIME);
-        grants.lock().insert(site.clone(), (expires_at, slot));
-        tokio::spawn(async move {
-            tokio::time::sleep_until(expires_at).await;
-            if let Entry::Occupied(grant) = grants.lock().entry(site)
-                && grant.get().0 == expires_at
-            {
-                grant.remove();
-            }
-        });
+        if !self.site_slots.has_slot(&site) {
+            self.site_slots.hold_slot(site, self.acquire_transfer_slot().await?, SlotPurpose::Upload);
+        }
         Ok(())
     }
 
     /// Returns the slot for the copy and the commit of an upload that has arrived, with a grant or without one.
     pub fn record_upload_arrival(&self, site: &SiteId) -> TransferSlot {
         let slot = self.transfers.force_slot();
-        self.upload_grants.lock().remove(site);
+        self.site_slots.release_slot(site);
         slot
     }
 
@@ -223,15 +215,38 @@ mod tests {
             admission.grant_upload(site.clone()).await.unwrap();
         }
         drop(admission.record_upload_arrival(&sites[0]));
-        for (site, expected_wait) in [("north", Duration::ZERO), ("south", MAX_TRANSFER_HOLD_TIME)] {
+        for (site, expected_wait) in [("north", Duration::ZERO), ("south", MAX_HOLD_TIME)] {
             admission.grant_upload(site.parse().unwrap()).await.unwrap();
             assert_eq!(start.elapsed(), expected_wait);
         }
         let _slots = Vec::from_iter(sites.iter().map(|site| admission.record_upload_arrival(site)));
         assert_eq!(
-            admission.admit_download(ConnectionSocket::default()).await.unwrap_err().get_code(),
+            admission.admit_download(ConnectionSocket::default(), None).await.unwrap_err().get_code(),
             ErrorCode::Busy
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn downloads_wait_for_earlier_uploads_only_while_the_training_is_short() {
+        let admission = Arc::new(Admission::default());
+        let site_count = 10 * admission.transfers.get_slot_count();
+        // The sampled cycles of the third round show that the training is short again.
+        for (training_ms, expected_ms) in [(500, 4500..4600), (60_000, 2000..2300), (500, 50..2000), (500, 4500..4600)]
+        {
+            let run_cycle = |index: usize| {
+                let (admission, site, start) = (admission.clone(), index.to_string().parse().unwrap(), Instant::now());
+                tokio::spawn(async move {
+                    admission.admit_download(ConnectionSocket::default(), Some(&site)).await.unwrap();
+                    let wait = start.elapsed();
+                    tokio::time::sleep(Duration::from_millis(training_ms)).await;
+                    drop(admission.record_upload_arrival(&site));
+                    wait.as_millis()
+                })
+            };
+            let waits = futures::future::try_join_all((0..site_count).map(run_cycle)).await.unwrap();
+            let longest_ms = waits.into_iter().max().unwrap();
+            assert!(expected_ms.contains(&longest_ms), "{training_ms} ms of training: {longest_ms} ms");
+        }
     }
 
     #[tokio::test(start_paused = true)]

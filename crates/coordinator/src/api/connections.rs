@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::future::pending;
-use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +29,7 @@ use tower_http::timeout::RequestBodyTimeout;
 use super::ApiRouter;
 use super::connection_limits::{ConnectionLimits, is_revoked};
 use super::connection_socket::SocketGuard;
-use super::idle_connections::{IdleConnections, IdleState};
+use super::idle_connections::{IdleConnections, IdleState, RequestGuard};
 use super::site_turns::{SiteTurn, compute_descriptor_limit};
 use crate::error::Error;
 
@@ -57,13 +56,14 @@ const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The percentages of the descriptors from which a node closes idle connections, lets its sites take turns, and begins
 /// no handshake. The rest is for files, Raft and calls to other nodes.
 const IDLE_CLOSE_PERCENT: u64 = 85;
-const TURN_PERCENT: u64 = 90;
+const TURN_PERCENT: u64 = 88;
 const HANDSHAKE_PERCENT: u64 = 95;
 
 /// What ends a connection from this side, and what its handlers know of it.
 #[derive(Default)]
 struct ConnectionState {
     idle_state: Option<Arc<IdleState>>,
+    _busy_guard: Option<RequestGuard>,
     turn: Option<SiteTurn>,
     socket: SocketGuard,
 }
@@ -80,17 +80,21 @@ pub async fn serve_connections(
     let [idle_close_limit, turn_limit, handshake_limit] =
         [IDLE_CLOSE_PERCENT, TURN_PERCENT, HANDSHAKE_PERCENT].map(compute_descriptor_limit);
     let (idle_connections, turns) = (IdleConnections::default(), &coordinator.site_turns);
-    let connections = idle_connections.clone();
-    let mut listener = listener.with_descriptor_limit(handshake_limit, move |descriptor| {
-        if descriptor >= idle_close_limit {
+    let (connections, oldest_turns) = (idle_connections.clone(), turns.clone());
+    let mut listener = listener.with_descriptor_limit(handshake_limit, move |handshake_count, is_near_limit| {
+        if (connections.count_connections() + handshake_count) as u64 >= idle_close_limit {
             connections.close_oldest_connection();
+        }
+        // Files and peers can take the descriptors that handshakes need. This client is not authenticated, so it takes
+        // nothing from the sites' own share.
+        if is_near_limit && oldest_turns.is_nearly_full() {
+            oldest_turns.end_oldest_turn();
         }
     });
     let mut limits = ConnectionLimits::default();
     loop {
         let (stream, peer) = listener.accept().await;
-        // POSIX assigns the lowest unused number. Only an authenticated client ends a turn.
-        if stream.as_raw_fd() as u64 >= turn_limit {
+        if turns.count_turns() >= turn_limit {
             turns.end_oldest_turn();
         }
         let sharing_count = if peer.certificate.identity.role == Role::Site { limits.count_keys() } else { 1 };
@@ -103,9 +107,11 @@ pub async fn serve_connections(
         // A copy that raced with the closing of its connection would get its node penalized. A site's only connection
         // is idle between two polls, and would be opened again at once.
         let role = peer.certificate.identity.role;
-        let may_be_idle = role != Role::Node && !(role == Role::Site && matches!(protocol, Protocol::Http2));
+        let idle_state = (role != Role::Node).then(|| idle_connections.add_connection());
+        let is_only_connection = role == Role::Site && matches!(protocol, Protocol::Http2);
         let state = ConnectionState {
-            idle_state: may_be_idle.then(|| idle_connections.add_connection()),
+            _busy_guard: idle_state.as_ref().filter(|_| is_only_connection).map(IdleState::begin_request),
+            idle_state,
             turn: (role == Role::Site).then(|| turns.begin_turn()),
             socket: SocketGuard::new(&stream),
         };

@@ -12,6 +12,7 @@ pub struct IdleConnections(Arc<Mutex<CloseSignals>>);
 
 #[derive(Default)]
 struct CloseSignals {
+    connection_count: usize,
     next_sequence_number: u64,
     by_sequence_number: BTreeMap<u64, Arc<Notify>>,
 }
@@ -29,8 +30,14 @@ pub struct RequestGuard(Arc<IdleState>);
 impl IdleConnections {
     pub fn add_connection(&self) -> Arc<IdleState> {
         let state = IdleState { connections: self.clone(), close_signal: Arc::default(), usage: Mutex::default() };
+        self.0.lock().connection_count += 1;
         state.change_request_count(0);
         Arc::new(state)
+    }
+
+    /// Counts the busy ones too.
+    pub fn count_connections(&self) -> usize {
+        self.0.lock().connection_count
     }
 
     pub fn close_oldest_connection(&self) {
@@ -72,6 +79,7 @@ impl Drop for RequestGuard {
 impl Drop for IdleState {
     fn drop(&mut self) {
         self.change_request_count(1);
+        self.connections.0.lock().connection_count -= 1;
     }
 }
 

@@ -22,6 +22,7 @@ mod recovery;
 mod releases;
 mod runs;
 mod savings;
+mod site_slots;
 mod site_turns;
 mod sites;
 mod staging;

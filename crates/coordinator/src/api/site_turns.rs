@@ -11,7 +11,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
 
 /// The percentage of the descriptors in use by sites from which a node takes no sites from a slower one.
-const NEARLY_FULL_PERCENT: u64 = 85;
+const NEARLY_FULL_PERCENT: u64 = 75;
 
 pub fn compute_descriptor_limit(percent: u64) -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_mul(percent) / 100
@@ -41,8 +41,12 @@ impl SiteTurns {
         }
     }
 
+    pub fn count_turns(&self) -> u64 {
+        self.0.lock().1.len() as u64
+    }
+
     pub fn is_nearly_full(&self) -> bool {
-        self.0.lock().1.len() as u64 >= compute_descriptor_limit(NEARLY_FULL_PERCENT)
+        self.count_turns() >= compute_descriptor_limit(NEARLY_FULL_PERCENT)
     }
 }
 

@@ -157,7 +157,8 @@ impl TransferSlot {
         // A latency that remains with the fewest slots has another cause, such as a slow disk, which concurrency hides.
         state.base_latency = if state.slot_count == MIN_SLOT_COUNT { latency } else { latency.min(state.base_latency) };
         let target_latency = state.base_latency + state.base_latency.max(TARGET_QUEUE_DELAY);
-        self.window.resize_window(&mut state, target_latency.div_duration_f64(latency));
+        // A slot also covers the site's part of a cycle, so the latency changes by more than the slot count.
+        self.window.resize_window(&mut state, target_latency.div_duration_f64(latency).sqrt());
     }
 }
 

@@ -99,7 +99,7 @@ async fn get_upload(
 /// ends any request that is still sending this upload to the node.
 ///
 /// A busy node delays the reply until it has capacity for the upload, or answers `busy` after 10 s. So the sites of a
-/// large fleet make this call before each upload.
+/// large fleet make this call before each upload that is not a patch.
 #[utoipa::path(
     get, path = "/v1/sites/{site}/uploads/{round}/transfer", tag = "site", params(TransferQuery),
     responses((status = OK, description = "The state of the transfer", body = TransferStatus)),

@@ -241,7 +241,10 @@ async fn download_model(
     }
     let model = load_model(&coordinator, version).await?;
     if let ReadCaller::Site(caller) = caller {
-        coordinator.admission.admit_download(socket).await?;
+        // A site's first cycle has no base, and includes its preparation.
+        let is_training =
+            base_hash.is_some() && coordinator.read_ledger(|ledger| ledger.get_state())?.active_run.is_some();
+        coordinator.admission.admit_download(socket, is_training.then_some(&caller.id)).await?;
         // The site may have been revoked during the wait.
         find_authorized_site(&coordinator, &caller.certificate)?;
         check_site_access(&coordinator, &caller.id, version, &model)?;

@@ -56,9 +56,10 @@ impl RoundTrips {
         self.0.push_front(duration);
     }
 
-    /// Returns how long the last ping waited in queues, on the links and in both processes.
+    /// Returns how long each of the last two pings waited in queues, on the links and in both processes. One lost packet
+    /// or burst delays only one.
     pub fn compute_queue_delay(&self) -> Option<Duration> {
-        Some(*self.0.front()? - *self.0.iter().min()?)
+        Some(*self.0.iter().take(2).min()? - *self.0.iter().min()?)
     }
 }
 
@@ -100,7 +101,7 @@ mod tests {
     fn longer_path_stops_counting_as_a_queue() {
         let mut round_trips = RoundTrips::default();
         round_trips.record_round_trip(Duration::from_millis(2));
-        for expected_ms in [vec![198; ROUND_TRIP_SAMPLE_COUNT - 1], vec![0]].concat() {
+        for expected_ms in [vec![0], vec![198; ROUND_TRIP_SAMPLE_COUNT - 2], vec![0]].concat() {
             round_trips.record_round_trip(Duration::from_millis(200));
             assert_eq!(round_trips.compute_queue_delay(), Some(Duration::from_millis(expected_ms)));
         }

@@ -19,6 +19,8 @@ const MIN_MULTIPLEXED_SITE_COUNT: u32 = 1000;
 const PING_DELAY_PER_SITE: Duration = Duration::from_micros(100);
 /// It leaves time for a failover within a site's idle timeout.
 const MAX_PING_DELAY: Duration = Duration::from_secs(5);
+/// It outlasts the detection of a paused node.
+const RECENT_FAILURE_AGE: Duration = Duration::from_secs(15);
 
 pub(super) struct MultiplexedConnection {
     http: reqwest::Client,
@@ -71,11 +73,17 @@ impl Client {
         }
     }
 
+    /// A site that must leave its node treats the other nodes as equal, unless they have only just failed too. Otherwise
+    /// all sites would avoid one that has returned, and crowd onto the rest.
+    pub(super) fn forget_old_failures(&self) {
+        self.lock_failure_times().retain(|_, time| !self.is_multiplexed() || time.elapsed() < RECENT_FAILURE_AGE);
+    }
+
     /// Ends a demotion only after the node has answered a ping, so that no round waits for sites that return to a dead
     /// node. The random delay keeps its sites from returning at once.
     pub(super) fn probe_demoted_nodes(&self) {
         for (address, failed_at) in self.lock_failure_times().iter_mut().filter(|_| self.is_multiplexed()) {
-            if failed_at.elapsed() > DEMOTION_DURATION.mul_f64(rand::random_range(1.0..3.0)) {
+            if failed_at.elapsed() > DEMOTION_DURATION.mul_f64(rand::random_range(0.5..1.5)) {
                 *failed_at = Instant::now();
                 let (client, address) = (self.clone(), address.clone());
                 tokio::spawn(async move {

@@ -71,26 +71,24 @@ impl Client {
             let is_retry = std::mem::replace(&mut is_retry, true);
             let transfer = async move |address: &str| {
                 let query = UploadQuery { hash, size_bytes, offset: 0, base_round: None };
-                // A large fleet's bytes wait here, and not in the network's queues, until the node has capacity.
-                if !is_retry
-                    && self.is_multiplexed()
-                    && let Some(upload) = self.fetch_transfer_status(address, path, hash).await?.upload
-                {
-                    return Ok(upload);
-                }
-                if !is_retry && let Some(upload) = self.send_patch(address, path, query, contents, unsent_bytes).await?
-                {
-                    return Ok(upload);
-                }
-                let mut previous_offset = None;
+                // In a large fleet, a file without a base waits for the reply, and not in the network's queues.
+                let has_base = self.lock_patch_bases().upload.as_ref().is_some_and(|(_, holder, _)| holder == address);
+                let (mut needs_status, mut previous_offset) = (is_retry || self.is_multiplexed() && !has_base, None);
                 loop {
                     let mut offset = 0;
-                    if is_retry || previous_offset.is_some() {
+                    if std::mem::replace(&mut needs_status, true) {
                         let status = self.fetch_transfer_status(address, path, hash).await?;
                         if let Some(upload) = status.upload {
                             return Ok(upload);
                         }
                         offset = status.received_bytes.min(size_bytes);
+                    }
+                    // There the usual cause of a retry is a busy node, which whole files would make busier.
+                    if (!is_retry || self.is_multiplexed())
+                        && (offset, previous_offset) == (0, None)
+                        && let Some(upload) = self.send_patch(address, path, query, contents, unsent_bytes).await?
+                    {
+                        return Ok(upload);
                     }
                     let activity = Activity::new(Duration::ZERO);
                     let request = match contents.len() {
@@ -181,13 +179,16 @@ impl Client {
         let lock_received = || received.lock().expect("lock is not poisoned");
         let base = &Mutex::new(self.lock_patch_bases().model.clone());
         self.run_with_failover(|address| async move {
-            // A patch is not resumed, so only the first attempt asks for one.
-            let base = base.lock().expect("lock is not poisoned").take();
+            // A patch is not resumed, so no attempt asks for one after bytes have arrived.
+            let (stored_base, base) = (base, base.lock().expect("lock is not poisoned").clone());
             let base_hash = base.as_ref().map(|(hash, _)| *hash);
             let query =
                 DownloadQuery { offset: lock_received().len() as u64, wait_ms: 0, base_hash, tensor_patch: true };
             let request = self.build_request(Method::GET, &address, path).query(&query);
-            let append_chunk = |chunk: Bytes| lock_received().extend_from_slice(&chunk);
+            let append_chunk = |chunk: Bytes| {
+                stored_base.lock().expect("lock is not poisoned").take();
+                lock_received().extend_from_slice(&chunk);
+            };
             let result = self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await;
             let mut reply = std::mem::take(&mut *lock_received());
             if result.is_err() && !reply.iter().zip(patch::MAGIC_PREFIX).all(|(left, right)| left == right) {
