@@ -311,6 +311,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-replica-revives-replaced-key](bugs/fixed/cluster/bug-late-replica-revives-replaced-key.md): A change of status made a recovery ignore a late replacement of the site's key
 - [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
 - [late-upload-demotes-complete-archive](bugs/fixed/cluster/bug-late-upload-demotes-complete-archive.md): A late upload made a complete archive count as incomplete
+- [late-uploads-hold-missing-sites](bugs/fixed/cluster/bug-late-uploads-hold-missing-sites.md): Late uploads each hold the round's list of missing sites
 - [leader-change-counts-as-simulator-change](bugs/fixed/cluster/bug-leader-change-counts-as-simulator-change.md): After an election, runs failed as if the simulator had changed
 - [leader-inbound-blocked-stall](bugs/fixed/cluster/bug-leader-inbound-blocked-stall.md): A leader that accepted no connections kept the leadership
 - [leader-keeps-outdated-check](bugs/fixed/cluster/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose

@@ -22,6 +22,8 @@ After 1 s of silence (since admission.md: 0.4 s for a young request, and longer 
 others, and gives up only when one of them has answered five pings in a row. A slow link delays all pings alike, and a
 busy node still answers its own. If no node answers, a failover gains nothing, so the client keeps waiting for 30 s.
 
+A fleet of 1,000 sites or more [first pings on its open connection](overload.md).
+
 The 0.5 s doubles for each node beyond a minority that stalled in the last minute.
 This is a precaution against overload, in which clients
 would abandon half-sent uploads in turn; its gain was not measured.

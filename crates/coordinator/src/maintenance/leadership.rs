@@ -48,10 +48,8 @@ pub async fn step_down_while_impaired(coordinator: Arc<Coordinator>) {
             (impaired_since, attempt_count) = (None, 0);
             continue;
         }
-        // The measurement of stalls already spans some seconds.
-        let is_due = attempt_count == 0 && coordinator.load.lock().is_slow;
         let min_delay = if shared_kind == Some(ArchiveFailing) { ARCHIVE_STEP_DOWN_DELAY } else { Duration::ZERO };
-        if impaired_since.get_or_insert_with(Instant::now).elapsed() < delay.max(min_delay) && !is_due {
+        if impaired_since.get_or_insert_with(Instant::now).elapsed() < delay.max(min_delay) {
             continue;
         }
         let successors = coordinator.list_successors(&voters, shared_kind);

@@ -20,10 +20,10 @@ const MAX_PING_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const SHED_DIVISOR: usize = 10;
 /// The consecutive checks in which a node must be backlogged before that. The waits vary widely within a round.
 const MIN_BACKLOG_CHECK_COUNT: u32 = 6;
+/// How long a node's last report counts. A stalled process takes the other nodes for unreachable.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(10);
 
 /// Sleeps for at least `CHECK_INTERVAL`, and returns the share of that time in which the process could not run.
-///
-/// It needs a thread of its own, since a runtime that is merely busy delays its timers too.
 fn measure_stalled_share() -> f32 {
     let (start, mut stalled_time) = (Instant::now(), Duration::ZERO);
     while start.elapsed() < CHECK_INTERVAL {
@@ -34,19 +34,34 @@ fn measure_stalled_share() -> f32 {
     stalled_time.div_duration_f32(start.elapsed())
 }
 
+/// It has a thread of its own, since a busy runtime delays its timers, and a stalled one each step by seconds.
 pub async fn monitor_load(coordinator: Arc<Coordinator>) {
-    let (mut stalled_shares, mut backlog_check_count) = (VecDeque::from([0.0; STALL_SAMPLE_COUNT]), 0);
-    loop {
-        stalled_shares.pop_front();
-        stalled_shares.push_back(spawn_blocking(measure_stalled_share).await.unwrap_or_default());
-        let (tasks, peers) = (coordinator.list_tasks().unwrap_or_default(), coordinator.peers.list_reachable_peers());
+    // Only this future keeps the thread running.
+    let handle = Arc::new(coordinator);
+    let weak_handle = Arc::downgrade(&handle);
+    let run_checks = move || {
+        let (mut stalled_shares, mut backlog_check_count) = (VecDeque::from([0.0; STALL_SAMPLE_COUNT]), 0);
+        loop {
+            stalled_shares.pop_front();
+            stalled_shares.push_back(measure_stalled_share());
+            let Some(coordinator) = weak_handle.upgrade() else { return };
+            // One long pause is one sample, so only repeated stalls give a high mean.
+            let stalled_share = stalled_shares.iter().sum::<f32>() / STALL_SAMPLE_COUNT as f32;
+            coordinator.check_load(stalled_share, &mut backlog_check_count);
+        }
+    };
+    spawn_blocking(run_checks).await.ok();
+}
+
+impl Coordinator {
+    fn check_load(&self, stalled_share: f32, backlog_check_count: &mut u32) {
+        let (tasks, peers) = (self.list_tasks().unwrap_or_default(), self.peers.list_reachable_peers());
         let windows = || tasks.iter().map(|task| &task.admission.transfers);
-        let list_loads = |is_included: &dyn Fn(&Peer, bool) -> bool| -> Vec<NodeLoad> {
-            let read_load = |peer: &Arc<Peer>| {
-                let (load, is_shard) = peer.last_ping.lock().as_ref().map(|ping| (ping.load, ping.is_shard))?;
-                is_included(peer, is_shard).then_some(load)
-            };
-            peers.iter().filter_map(read_load).collect()
+        let read_report = |peer: &Peer| {
+            let ping = peer.last_ping.lock();
+            ping.as_ref()
+                .filter(|ping| ping.answered_at.elapsed() < MAX_REPORT_AGE)
+                .map(|ping| (ping.load, ping.is_shard))
         };
 
         // A queue that delays the pings to every other node is this node's own.
@@ -57,24 +72,32 @@ pub async fn monitor_load(coordinator: Arc<Coordinator>) {
 
         let mut load = NodeLoad {
             transfer_wait: windows().map(|window| window.estimate_wait()).max().unwrap_or_default(),
-            // One long pause is one sample, so only repeated stalls give a high mean.
-            stalled_share: stalled_shares.iter().sum::<f32>() / STALL_SAMPLE_COUNT as f32,
-            is_full: coordinator.site_turns.is_nearly_full(),
+            stalled_share,
+            is_full: self.site_turns.is_nearly_full(),
             is_slow: false,
         };
-        let voters = coordinator.consensus.get_status().get_voters();
-        let voter_loads = list_loads(&|peer, _| voters.iter().any(|voter| voter.peer.name == peer.name));
-        load.is_slow = load.is_stalled_beside(&voter_loads, voters.len());
-        *coordinator.load.lock() = load;
+        let status = self.consensus.get_status();
+        let voters = status.get_voters();
+        let voter_loads = voters.iter().filter_map(|voter| Some(read_report(&self.peers.get_member_peer(voter))?.0));
+        load.is_slow = load.is_stalled_beside(&Vec::from_iter(voter_loads), voters.len());
+        let was_slow = std::mem::replace(&mut *self.load.lock(), load).is_slow;
+        if load.is_slow && !was_slow {
+            tracing::warn!(stalled_share, "this process is stopped for most of the time; passing its work on");
+            // `step_down_while_impaired` repeats this if it fails.
+            if let Some(successor) = self.list_successors(&voters, None).first().filter(|_| status.is_leader()) {
+                futures::executor::block_on(self.consensus.transfer_leadership(successor.id)).ok();
+            }
+        }
 
-        let is_backlogged = load.is_backlogged_beside(&list_loads(&|_, is_shard| is_shard == coordinator.config.shard));
-        backlog_check_count = if is_backlogged { backlog_check_count + 1 } else { 0 };
-        if backlog_check_count >= MIN_BACKLOG_CHECK_COUNT || load.is_slow {
+        let reports = Vec::from_iter(peers.iter().filter_map(|peer| Some((peer, read_report(peer)?))));
+        reports.iter().filter(|(_, (load, _))| load.is_slow).for_each(|(peer, _)| peer.health.add_penalty());
+        let alternatives = reports.iter().filter(|(_, (_, is_shard))| *is_shard == self.config.shard);
+        let is_backlogged = load.is_backlogged_beside(&Vec::from_iter(alternatives.map(|(_, (load, _))| *load)));
+        *backlog_check_count = if is_backlogged { *backlog_check_count + 1 } else { 0 };
+        if *backlog_check_count >= MIN_BACKLOG_CHECK_COUNT || load.is_slow {
             windows().for_each(|window| window.shed_waiters(SHED_DIVISOR));
         }
-        for peer in peers.iter().filter(|peer| peer.last_ping.lock().as_ref().is_some_and(|ping| ping.load.is_slow)) {
-            peer.health.add_penalty();
-        }
-        tracing::debug!(?load, ?queue_delay, slot_counts = ?Vec::from_iter(windows().map(|window| window.get_slot_count())), "measured the load");
+        let slot_counts = Vec::from_iter(windows().map(|window| window.get_slot_count()));
+        tracing::debug!(?load, ?queue_delay, ?slot_counts, "measured the load");
     }
 }
