@@ -42,7 +42,7 @@ With 5 K and no guard, seeds 6, 9301, 9302 and 9304 gave -14%, -7%, -7% and -13%
 |---|---|---|---|---|
 | No guard | +244% | +165% | Ruined in the expected failure | Declines by under 5 |
 | B | -6% | +21% | | 51, 42 |
-| A and B | +209% | +13% | | 51, 44 (above) |
+| A and B | +209% | +13% | | 51, 44 in the earlier runs |
 | B at states where the quarter is 3 deviations from the next site | -6% | | | 54, 44 |
 | The same at 4 | +20% | +202% | | |
 | B for an action whose median distance exceeds 5 | -9% | +264% | | Declines by under 5 |

@@ -58,8 +58,11 @@ The scenario `growth` had never run on `field` and `buildings`, whose logs have 
 | `field`, growth, 9101 | 0.0% | **-8.0%**, 0.5% | 0.2%, 0.1% |
 | `buildings`, growth, 9101 | **4.7%** | 7.1%, 0.0% | 7.2%, 0.0% |
 | `standard`, absence, 9102 | 1.2% | 20.6%, 1.0% | 21.5%, 1.0% |
+| `standard`, correction, 9102 | 1.7% | 22.5%, 1.1% | 21.5%, 1.0% |
+| `field`, absence, 9103 (held out) | 0.9% | 22.3%, 20.7% | 23.0%, 20.9% |
+| `buildings`, absence, 9103 (held out) | 0.6% | **-11.5%**, 0.0% | **-10.9%**, 0.0% |
 
-Both large misses that remain are in [the file without a context](../../bugs/open/bug-shared-policy-on-unlike-plants.md#further-fleets). Fleets of 12 and 24 sites have not run.
+The large misses that remain are in [the file without a context](../../bugs/open/bug-shared-policy-on-unlike-plants.md#further-fleets). Fleets of 12 and 24 sites have not run.
 
 ## First nights against 0.4.0
 
