@@ -36,7 +36,7 @@ const RESERVED_WAIT_DIVISOR: u64 = 2;
 const SPARE_TIME_DIVISOR: u64 = 4;
 /// The least time that a run without a finish-by time can spare. A short run would otherwise wait for nobody.
 const MIN_SPARE_MS: u64 = 30_000;
-/// That time is at least `1 / STRAGGLER_CAP_DIVISOR` of `straggler_cap_ms` once a site's first merge is due.
+/// That time is at least `1 / STRAGGLER_CAP_DIVISOR` of `straggler_cap_ms`, so that an operator can raise it.
 const STRAGGLER_CAP_DIVISOR: u64 = 4;
 /// A run's first round includes the sites' preparation, which makes it about this many times as long as a later one.
 const FIRST_ROUND_FACTOR: u64 = 4;
@@ -147,7 +147,7 @@ pub(super) fn compute_seal_time(
     // Each round has its grace and its wait for the target count even when nothing is left, so those are reserved.
     let reserved_ms = allowed_ms.saturating_mul(timing.grace_percent.into()) / 100
         + if is_large_fleet(round) { later_ms / divisor / RESERVED_WAIT_DIVISOR } else { 0 };
-    let min_spare_ms = MIN_SPARE_MS.max(if is_due_round { timing.straggler_cap_ms / STRAGGLER_CAP_DIVISOR } else { 0 });
+    let min_spare_ms = MIN_SPARE_MS.max(timing.straggler_cap_ms / STRAGGLER_CAP_DIVISOR);
     let spare_ms = allowed_ms.saturating_sub(reserved_ms).max(min_spare_ms).saturating_sub(clock.waited_ms)
         / if is_second_half { 1 } else { 2 };
     let max_wait_ms = match finish_by_ms {

@@ -217,7 +217,8 @@ fn scheduled_start_interrupts_a_step_of_an_experiment_only() {
 }
 
 /// Returns whether site 4, whose cycle takes 60 s, ends one in time for a merge during 30 rounds of 200 ms.
-fn is_slow_site_awaited(duration_ms: Option<u64>) -> bool {
+/// A first cycle has no estimate, and continues although its work is stale.
+fn is_slow_site_awaited(duration_ms: Option<u64>, mut is_first_cycle: bool) -> bool {
     let mut ledger = Harness::with_sites(5);
     let mut spec = create_spec("task", 30);
     spec.timing.straggler_cap_ms = 600_000;
@@ -230,7 +231,7 @@ fn is_slow_site_awaited(duration_ms: Option<u64>) -> bool {
     let (mut planner, mut work_round, mut work_start_ms) = (Planner::default(), 1, ledger.now_ms);
     for round in 1..=30 {
         ledger.open_round();
-        if round > work_round + MAX_STALENESS {
+        if round > work_round + MAX_STALENESS && !is_first_cycle {
             (work_round, work_start_ms) = (round, ledger.now_ms);
         }
         for time_ms in (0..).step_by(100) {
@@ -238,11 +239,17 @@ fn is_slow_site_awaited(duration_ms: Option<u64>) -> bool {
             if time_ms == 200 {
                 ledger.record_uploads(0..4);
             }
+            if ledger.now_ms - work_start_ms >= 60_000 && round > work_round + MAX_STALENESS {
+                (work_round, work_start_ms, is_first_cycle) = (round, ledger.now_ms, false);
+            }
             let elapsed_ms = ledger.now_ms - work_start_ms;
             if elapsed_ms >= 60_000 {
                 return true;
             }
-            let progress = describe_work(work_round, 0, 60_000)(elapsed_ms).map(|(_, progress)| progress);
+            let progress = describe_work(work_round, 0, 60_000)(elapsed_ms).map(|(_, progress)| SiteProgress {
+                remaining_ms: progress.remaining_ms.filter(|_| !is_first_cycle),
+                ..progress
+            });
             let activity = BTreeMap::from([(get_site_id(4), SiteActivity { seen_at_ms: ledger.now_ms, progress })]);
             let input = PlannerInput { now_ms: ledger.now_ms, activity: &activity };
             if let Action::Propose(_) = planner.plan_next_action(&ledger.store, &input).unwrap() {
@@ -260,6 +267,8 @@ fn is_slow_site_awaited(duration_ms: Option<u64>) -> bool {
 
 #[test]
 fn slow_site_within_the_straggler_cap_is_merged_without_a_finish_by_time() {
-    assert!(is_slow_site_awaited(Some(7_200_000)));
-    assert!(is_slow_site_awaited(None), "no round waits for the slow site");
+    for is_first_cycle in [false, true] {
+        assert!(is_slow_site_awaited(Some(7_200_000), is_first_cycle));
+        assert!(is_slow_site_awaited(None, is_first_cycle), "no round waits for the slow site");
+    }
 }
