@@ -44,3 +44,15 @@ in key order while later entries are applied. The files' format and the replay a
 A full disk now shows at the checkpoint, and not at an entry.
 
 Not built: a persistent map, whose path copies would cost about as much as redb's, and a larger cache, which saves reads but no copies.
+
+## No lookup visits another table's page
+
+With 50,000 sites, the shards stalled for seconds, and their profiles were led by `pread`'s copy, CRC-32 and page zeroing. My first guess was huge pages.
+redb's cache has 131 stripes, and a miss evicts only from its own. So a full cache of 32 MB never keeps a page above 256 kB. A version's upload list and its evidence are such pages
+from about 15,000 sites on, and a lookup of an absent row visits the next row's page. Each poll looks for a hold and judgements, which precede the evidence, and lists the releases, which follow the upload lists.
+So a poll's cost grew with the fleet. Runs with 4,500 sites never showed it.
+
+Since redb's rows now change only at a checkpoint, a reader remembers each table's first and last key, and stays between them. In the test, ten repetitions of two such reads took over 9 MB from the file,
+and now less than one large page. The gain in a whole night was not measured by itself.
+
+Not built: a larger cache, which would need 131 times the largest page, and lists in chunks, which would change the format.

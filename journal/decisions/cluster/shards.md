@@ -78,5 +78,6 @@ The second kill was a mistake of the benchmark. The slowest 1% of that night's u
 | Every node applies every upload, on one thread | 4.5 s a round, of which 1 s from the seal to the publication | 1.4 s, and 0.4 to 0.6 s |
 | Every node decodes a closed round's missing sites for each late upload | Quadratic | Skipped |
 | Each replica fetches each shard's heartbeats | 33 round trips after an opening | 5 |
+| Each poll reads a version's [list from the file again](raft-storage.md#no-lookup-visits-another-tables-page) | 1 MB or more (computed) | Skipped |
 | Repeated polls | 10,000 a second | 5,000 |
 | Every node scans the pending uploads every 5 s | On an async worker | On a blocking thread |

@@ -14,18 +14,17 @@ use redb::Durability;
 use serde::de::DeserializeOwned;
 
 use super::fault::StorageResult;
-use super::table::{Database, ReadRows, ReadTable, Row, append_checksum, decode_record, verify_checksum};
+use super::flushed::{FlushedTable, RowIterator};
+use super::table::{Database, Row, append_checksum, decode_record, verify_checksum};
 use super::write_buffer::{Write, WriteBuffer};
 
 /// The size of the buffered rows at which a transaction first waits for a flush. A running node flushes far earlier.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
-type RowIterator<'a> = Box<dyn Iterator<Item = StorageResult<Row>> + 'a>;
-
 /// The rows after one transaction. Later transactions and flushes do not change them.
 #[derive(Clone)]
 pub struct TableState {
-    table: ReadTable,
+    table: Arc<FlushedTable>,
     /// What `table` lacks, oldest first. Only the last one can grow.
     buffers: Vec<Arc<WriteBuffer>>,
     /// States of this process with equal numbers have equal rows, since all tables share one counter.
@@ -51,8 +50,7 @@ impl TableState {
 
     /// Returns the rows with `start <= key < end`.
     pub fn scan_rows<'a>(&'a self, start: &'a [u8], end: &'a [u8], order: Order) -> StorageResult<RowIterator<'a>> {
-        let rows = self.table.scan_rows(start, end)?;
-        let rows: RowIterator = if order == Order::Ascending { Box::new(rows) } else { Box::new(rows.rev()) };
+        let rows = self.table.scan_rows(start, end, order)?;
         Ok(self.buffers.iter().fold(rows, |rows, buffer| {
             merge_writes(rows, buffer.scan_writes(start, Some(end), order, self.transaction_number), order)
         }))
@@ -129,7 +127,8 @@ pub struct BufferedDatabase {
 
 impl BufferedDatabase {
     pub fn new(database: Database) -> StorageResult<Self> {
-        let (table, transaction_number) = (database.open_read_table()?, allocate_transaction_number());
+        let (table, transaction_number) =
+            (FlushedTable::new(database.open_read_table()?).into(), allocate_transaction_number());
         let state = Mutex::new(Arc::new(TableState { table, buffers: vec![Arc::default()], transaction_number }));
         Ok(Self { state, write_lock: Mutex::default(), flush_lock: Mutex::default(), database })
     }
@@ -170,7 +169,7 @@ impl BufferedDatabase {
             }
             Ok(())
         })?;
-        let table = self.database.open_read_table()?;
+        let table = FlushedTable::new(self.database.open_read_table()?).into();
         self.update_state(|state| {
             state.table = table;
             state.buffers.drain(..flushed.buffers.len());

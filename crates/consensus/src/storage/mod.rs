@@ -6,6 +6,7 @@ mod apply;
 mod backend;
 mod buffered;
 mod fault;
+mod flushed;
 mod log;
 mod replaced;
 mod reserve;
