@@ -79,11 +79,13 @@ impl SignalState {
         if newer.value_bits == self.value_bits {
             newer.row_count = newer.row_count.max(self.row_count);
         }
-        if (newer.row_count > 1 || self.row_count <= 1) && newer.noise_count >= self.noise_count {
+        // Noise and a run are separate evidence: a slow meter has a run, and a stuck one may have only noise.
+        let noisier = if newer.noise_count >= self.noise_count { &newer } else { &*self };
+        let noise = (noisier.noise_count, noisier.noise_origin);
+        if newer.row_count > 1 || self.row_count <= 1 {
             *self = newer;
-        } else if newer.value_bits == self.value_bits {
-            self.row_count = newer.row_count;
         }
+        (self.noise_count, self.noise_origin) = noise;
     }
 
     /// Returns true if the run of equal readings has exceeded its limit. A counter's first reading is still an update.
@@ -271,5 +273,22 @@ impl Monitor {
             }
         }
         frozen.or(is_feed_frozen.unwrap_or(false).then_some(Frozen::Feed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_keeps_a_run_of_one_state_and_the_noise_of_the_other() {
+        let repeating = SignalState { value_bits: Some(1), row_count: 3, ..SignalState::default() };
+        let noise_count = NOISE_DECREASE_COUNT;
+        let noisy =
+            SignalState { value_bits: Some(2), row_count: 1, noise_count, noise_origin: 7.0, ..SignalState::default() };
+        for (mut state, newer) in [(repeating.clone(), noisy.clone()), (noisy, repeating.clone())] {
+            state.merge_newer(newer);
+            assert_eq!(state, SignalState { noise_count, noise_origin: 7.0, ..repeating.clone() });
+        }
     }
 }
