@@ -35,9 +35,9 @@ pub struct ImportReport {
     pub estimated_constants: BTreeMap<String, f64>,
     /// The contracts that the site has stored, and those that the log proposes beside them.
     pub proposed_signals: Signals,
-    /// For each column, the timestamp at which its last long run at a value of the proposed `rests_at` starts.
+    /// For each column and each value of its proposed `rests_at`, the timestamp at which its last long run there starts.
     #[serde(skip)]
-    pub(crate) rest_timestamps: BTreeMap<String, i64>,
+    pub(crate) rest_timestamps: BTreeMap<String, Vec<Option<i64>>>,
     pub warnings: Vec<Warning>,
     /// Empty if the import succeeded.
     pub errors: Vec<ImportError>,

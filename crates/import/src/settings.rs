@@ -76,7 +76,7 @@ pub(crate) struct Settings {
     pub declared_signals: Signals,
     pub stored_signals: Signals,
     /// [`crate::ImportReport::rest_timestamps`] of the import that stored them.
-    pub stored_rest_timestamps: std::collections::BTreeMap<String, i64>,
+    pub stored_rest_timestamps: std::collections::BTreeMap<String, Vec<Option<i64>>>,
     /// For each field, how many earlier steps it depends on.
     pub history_step_counts: Vec<usize>,
 }

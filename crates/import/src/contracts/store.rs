@@ -20,7 +20,7 @@ struct StoredProposals {
     tasks: BTreeMap<String, Signals>,
     /// [`ImportReport::rest_timestamps`], by the task's hash.
     #[serde(default)]
-    rest_timestamps: BTreeMap<String, BTreeMap<String, i64>>,
+    rest_timestamps: BTreeMap<String, BTreeMap<String, Vec<Option<i64>>>>,
 }
 
 impl PlantConfig {
@@ -34,7 +34,7 @@ impl PlantConfig {
     }
 
     /// Returns the stored contracts of `task`, and their [`ImportReport::rest_timestamps`].
-    pub(crate) fn load_signals(&self, task: &Task) -> (Signals, BTreeMap<String, i64>) {
+    pub(crate) fn load_signals(&self, task: &Task) -> (Signals, BTreeMap<String, Vec<Option<i64>>>) {
         if self.signals_path.is_none() {
             return Default::default();
         }

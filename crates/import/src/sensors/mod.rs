@@ -61,31 +61,35 @@ pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Ve
     rows.proposal =
         rows.proposal.with_fallback(&Signals { columns: contracts.into_iter().collect(), ..Signals::default() });
     let find_entry = |&(index, statistics, _): &(usize, &Statistics, bool)| {
-        Some((fields[index].name.clone(), find_last_rest_timestamp(rows, &fields[index], statistics)?))
+        Some((fields[index].name.clone(), list_rest_timestamps(rows, &fields[index], statistics)?))
     };
     rows.report.rest_timestamps = sensors.iter().filter_map(find_entry).collect();
     columns
 }
 
-/// Returns the timestamp at which the last long run of `field` at a value of its proposed `rests_at` starts.
-fn find_last_rest_timestamp(rows: &AlignedRows, field: &Field, statistics: &Statistics) -> Option<i64> {
-    let rests_at = rows.proposal.get_contract(&field.name).rests_at.as_ref()?;
-    let runs = statistics.long_runs.iter().filter(|run| rests_at.iter().any(|&rest| rest as f32 == run.value as f32));
-    runs.map(|run| rows.table.timestamps[run.start_row]).max()
+/// Returns for each value of the proposed `rests_at` of `field` the timestamp at which its last long run there starts.
+fn list_rest_timestamps(rows: &AlignedRows, field: &Field, statistics: &Statistics) -> Option<Vec<Option<i64>>> {
+    let find_timestamp = |&rest: &f64| {
+        let runs = statistics.long_runs.iter().filter(|run| rest as f32 == run.value as f32);
+        runs.map(|run| rows.table.timestamps[run.start_row]).max()
+    };
+    Some(rows.proposal.get_contract(&field.name).rests_at.as_ref()?.iter().map(find_timestamp).collect())
 }
 
-/// Returns whether the log still has a reading of `field` where it last rested, but no long run at its stored `rests_at`.
-/// Only a correction of those rows does that. Appended rows and a deleted history do not.
+/// Returns whether the log has no long run at one value of the stored `rests_at` of `field`, but still has a reading where
+/// it last rested there. Only a correction of those rows does that. Appended rows and a deleted history do not.
 fn is_rest_revised(rows: &AlignedRows, field: &Field, statistics: &Statistics, settings: &Settings) -> bool {
     let rests_at = rows.proposal.get_contract(&field.name).rests_at.as_deref().unwrap_or_default();
     let has_other_reading = |row: usize| {
         let value = rows.table.get_value(row, field.slot);
         value.is_finite() && rests_at.iter().all(|&rest| rest as f32 != value as f32)
     };
-    settings.stored_rest_timestamps.get(&field.name).is_some_and(|&timestamp| {
-        find_last_rest_timestamp(rows, field, statistics).is_none()
-            && (0..rows.table.count_rows()).any(|row| rows.table.timestamps[row] == timestamp && has_other_reading(row))
-    })
+    let is_revised = |(&stored, current): (&Option<i64>, Option<i64>)| {
+        let is_stored_row = |row: usize| Some(rows.table.timestamps[row]) == stored;
+        current.is_none() && (0..rows.table.count_rows()).any(|row| is_stored_row(row) && has_other_reading(row))
+    };
+    let stored_timestamps = settings.stored_rest_timestamps.get(&field.name).into_iter().flatten();
+    stored_timestamps.zip(list_rest_timestamps(rows, field, statistics).unwrap_or_default()).any(is_revised)
 }
 
 /// Applies the contracts to the fields that are read from the log, and drops outages and spikes.

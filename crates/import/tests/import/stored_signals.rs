@@ -92,3 +92,23 @@ fn log_without_the_rows_of_a_stored_rest_gets_no_new_contract() {
     assert_eq!(count_suspect_rows(&plant, 0..3000, 500), 0);
     assert_eq!([(); 2].map(|()| count_suspect_rows(&plant, 3000..6000, 505)), [1000; 2]);
 }
+
+#[test]
+fn rescaled_column_that_also_rests_at_zero_gets_a_new_contract() {
+    let directory = tempfile::tempdir().unwrap();
+    let plant = PlantConfig { signals_path: Some(directory.path().join("signals.json")), ..Default::default() };
+    let task = Task::parse_toml(TASK).unwrap();
+    for factor in [1.0, 1.05] {
+        let format_line = |step: usize| {
+            let flow = if step % 300 < 100 { 500 * (step / 300 % 2) } else { 100 + step * 37 % 101 };
+            let (flow, setpoint) = (factor * flow as f64, if flow == 0 { 50 } else { 60 + step % 11 });
+            format!("{},{flow:.2},{},{setpoint},-{}\n", 3600 * step, step * 7 % 31, 1 + step % 5)
+        };
+        let lines: String = (0..7200).map(format_line).collect();
+        let (_directory, paths) = write_files(&[format!("timestamp,flow,outdoor,setpoint,reward\n{lines}")]);
+        let report = import_log(&task, &paths, &plant).unwrap().1;
+        plant.store_signals(&task, &report).unwrap();
+        let rests_at = report.proposed_signals.get_contract("flow").rests_at.clone().unwrap();
+        assert!(rests_at.contains(&0.0) && rests_at.contains(&(500.0 * factor)), "{rests_at:?}");
+    }
+}
