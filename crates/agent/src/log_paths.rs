@@ -1,7 +1,7 @@
 //! Finds a directory of the log that has lost its files. It may be a mount point without its disk, and the site's other
 //! rows alone would give a worse policy.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use pessimist_import::{ImportError, count_file_rows, list_log_files};
@@ -16,6 +16,16 @@ pub fn check_log_paths(config: &SiteConfig) -> (LogInventory, Option<ImportError
     compare_inventory(&config.logs, record.map(|record| record.inventory).unwrap_or_default())
 }
 
+/// Counts the earlier rows of each file that another one was moved over, as a longer export of the same month is.
+fn count_superseded_rows(earlier: &LogInventory, current: &LogInventory) -> u64 {
+    let removed_files = earlier.file_sizes.iter().filter(|(file, _)| !current.file_sizes.contains_key(*file));
+    let removed_sizes = BTreeSet::from_iter(removed_files.map(|(_, size)| size));
+    let is_superseded = |(file, size): &(&PathBuf, &[u64; 2])| {
+        current.file_sizes.get(*file).is_some_and(|new_size| new_size != *size && removed_sizes.contains(new_size))
+    };
+    earlier.file_sizes.iter().filter(is_superseded).map(|(_, [row_count, _])| *row_count).fold(0, u64::saturating_add)
+}
+
 fn compare_inventory(logs: &[PathBuf], earlier: LogInventory) -> (LogInventory, Option<ImportError>) {
     // The import itself refuses a missing entry.
     let Ok(roots) = logs.iter().map(|path| path.canonicalize()).collect::<Result<BTreeSet<_>, _>>() else {
@@ -24,16 +34,22 @@ fn compare_inventory(logs: &[PathBuf], earlier: LogInventory) -> (LogInventory, 
     let is_in_logs = |path: &&Path| roots.iter().any(|root| path.starts_with(root));
     let files = BTreeSet::from_iter(list_log_files(&Vec::from_iter(&roots)).unwrap_or_default());
     let directories = files.iter().flat_map(|file| file.ancestors().skip(1).take_while(is_in_logs));
+    let measure_file = |file: &PathBuf| [count_file_rows(file), file.metadata().map_or(0, |metadata| metadata.len())];
+    let mut file_sizes = BTreeMap::from_iter(files.iter().map(|file| (file.clone(), measure_file(file))));
+    let row_count = file_sizes.values().map(|[row_count, _]| *row_count).fold(0, u64::saturating_add);
+    file_sizes.retain(|file, _| file.to_str().is_some());
     let current = LogInventory {
         // JSON cannot hold a path that is not UTF-8.
         directories: directories.filter_map(Path::to_str).map(PathBuf::from).collect(),
-        row_count: files.iter().map(|file| count_file_rows(file)).fold(0, u64::saturating_add),
+        row_count,
+        file_sizes,
     };
+    let expected_row_count = earlier.row_count.saturating_sub(count_superseded_rows(&earlier, &current));
     let check_directory = |path: &PathBuf| {
         let (min_share, remedy) =
             if roots.contains(path) { (1.0, "remove it from `logs`") } else { (MIN_REMAINING_SHARE, "delete it") };
         // Files that were moved within the log keep their rows, also if they were compressed.
-        let has_shrunk = (current.row_count as f64) < min_share * earlier.row_count as f64;
+        let has_shrunk = (current.row_count as f64) < min_share * expected_row_count as f64;
         let is_lost = has_shrunk && is_in_logs(&path.as_path()) && path.symlink_metadata().is_ok();
         let error = is_lost.then(|| list_log_files(&[path]).err())??;
         Some(error.append_message(&format!("; mount it again, or {remedy}")))
@@ -99,6 +115,17 @@ mod tests {
         let (inventory, error) = compare_inventory(&logs, inventory);
         assert!(error.is_none());
         fs::remove_file(archive_path).unwrap();
+        assert!(compare_inventory(&logs, inventory).1.is_some());
+    }
+
+    #[test]
+    fn inbox_file_may_replace_its_earlier_export_but_hides_no_lost_share() {
+        let directory = write_logs(&[("logs/month.csv", 50), ("inbox/month.csv", 100), ("share/month.csv", 40)]);
+        let logs = ["logs", "inbox", "share"].map(|name| directory.path().join(name));
+        let [inventory, same_inventory] = [(); 2].map(|()| compare_inventory(&logs, LogInventory::default()).0);
+        fs::rename(logs[1].join("month.csv"), logs[0].join("month.csv")).unwrap();
+        assert!(compare_inventory(&logs, same_inventory).1.is_none());
+        fs::remove_file(logs[2].join("month.csv")).unwrap();
         assert!(compare_inventory(&logs, inventory).1.is_some());
     }
 

@@ -80,6 +80,9 @@ pub struct LogInventory {
     pub directories: BTreeSet<PathBuf>,
     #[serde(default)]
     pub row_count: u64,
+    /// The numbers of rows and of bytes of each file.
+    #[serde(default)]
+    pub file_sizes: BTreeMap<PathBuf, [u64; 2]>,
 }
 
 /// The first upload that the agent made in the last run. The history has the receipts of all.
