@@ -25,6 +25,14 @@ fn mean_of_a_unit_conversion_needs_no_approval() {
     }
 }
 
+/// See `journal/bugs/open/bug-offset-conversion-needs-approval.md`.
+#[test]
+#[should_panic(expected = "the task needs approval")]
+fn mean_of_a_unit_conversion_with_an_offset_needs_no_approval() {
+    let risk = find_mean_risk([0.0, 4e6], "min = -1, max = 25, expression = 'reading / 100000 - 1'");
+    assert!(risk.is_none(), "the task needs approval");
+}
+
 #[test]
 fn clamping_that_can_bend_a_small_reading_needs_approval() {
     for (range, derived) in [
