@@ -37,7 +37,7 @@ mod write;
 
 use pessimist_task::*;
 
-pub use column_names::{is_same_column_name, split_column_unit};
+pub use column_names::{is_same_column_name, is_unit_column_name, split_column_unit};
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
 pub use feed_observer::{FeedObserver, LineSummary};
@@ -50,4 +50,5 @@ pub use read::layout::normalize_name;
 pub use read::row_counts::count_file_rows;
 pub use report::{ColumnReport, DroppedTransitions, ImportReport, SkippedRows, Warning, WarningKind};
 pub use rows::{Row, RowReader, RowTable, SensorHistory, Tag, normalize_column_name};
+pub use units::{is_known_unit, is_same_unit};
 pub use write::{WriteError, write_csv, write_parquet};

@@ -132,7 +132,7 @@ pub(crate) fn list_conversions(task_symbol: &str) -> Vec<(&'static str, Conversi
     conversions
 }
 
-pub(crate) fn is_known_unit(symbol: &str) -> bool {
+pub fn is_known_unit(symbol: &str) -> bool {
     find_unit(symbol).is_some()
 }
 
@@ -145,7 +145,7 @@ pub(crate) fn find_difference_unit(symbol: &str) -> &str {
     ["delta_K", "delta_degF"].into_iter().find(|difference| is_same_unit(symbol, difference)).unwrap_or(symbol)
 }
 
-pub(crate) fn is_same_unit(first: &str, second: &str) -> bool {
+pub fn is_same_unit(first: &str, second: &str) -> bool {
     find_conversion(first, second) == Ok(Conversion::IDENTITY)
 }
 

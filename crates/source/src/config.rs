@@ -35,6 +35,8 @@ pub struct SourceConfig {
     pub(crate) start: Date,
     /// Each fetch repeats this many days before the newest stored period.
     pub(crate) late_day_count: u16,
+    /// Whether another unit beside an unchanged reading corrects the stored one. Without it, the fetch asks.
+    pub(crate) corrects_units: Option<bool>,
     /// The longest time without a response.
     pub(crate) timeout: Duration,
     /// The longest time for which a run waits for a fetch, if the site has stored rows.
@@ -54,6 +56,7 @@ struct SourceTable {
     password_file: Option<PathBuf>,
     start: Option<toml::Value>,
     late_days: Option<u16>,
+    corrects_units: Option<bool>,
     timeout_seconds: Option<f64>,
     wait_seconds: Option<f64>,
 }
@@ -109,8 +112,11 @@ fn parse_table(value: toml::Value) -> Result<SourceConfig> {
     let start = table.start.as_ref().map(|value| value.as_str().map_or_else(|| value.to_string(), String::from));
     let start = start.as_deref().unwrap_or("1970-01-01").parse().context("source.start must be a date")?;
     ensure!(start >= Date::constant(1900, 1, 1), "source.start must be 1900-01-01 or later, not {start}");
+    let kind = parse_kind(&mut table)?;
     Ok(SourceConfig {
-        kind: parse_kind(&mut table)?,
+        // OPC UA gives each reading its node's present unit, whatever that was at the reading's time.
+        corrects_units: table.corrects_units.or(matches!(kind, SourceKind::OpcUa { .. }).then_some(false)),
+        kind,
         start,
         late_day_count: table.late_days.unwrap_or(DEFAULT_LATE_DAY_COUNT),
         timeout: parse_duration("timeout_seconds", table.timeout_seconds.unwrap_or(DEFAULT_TIMEOUT_SECONDS))?,

@@ -201,10 +201,6 @@ fn convert_to_ticks(period: Period) -> [i64; 2] {
 }
 
 impl Source for OpcUaSource {
-    fn has_only_present_units(&self) -> bool {
-        true
-    }
-
     async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
         let mut writer = csv::Writer::from_writer(output);
         let column_count = 3 + usize::from(self.nodes.iter().any(|(_, _, unit)| !unit.is_empty()));

@@ -74,11 +74,11 @@ Three rounds of rules for single cases each broke another case, because one func
 import reads the last value that the source gave for each time and tag, in the unit that it had. Where that is unknown, both rows stay, and import names the conflict. Three separate steps keep it:
 
 1. **Columns** (`columns.rs`) are paired by import's own rule for names, and then by their cells: over 90% must recur at their times. Zeros do not count, and a constant number does not pair two names.
-   A pair with equal cells has the response's header, so a renamed column or a corrected unit applies to the expired rows too.
+   A pair with equal cells has the response's header, so a new name applies to the expired rows too, unless that header changes or drops its unit.
    If the name is the same but the unit and the cells differ, the source has converted the column. The rows that it lacks then move to a file with their own header, as does the whole table if the response lacks one of its labels, or replaces a long table's values by an unknown column.
 2. **Rows** (`key.rs`) are paired by time and labels. A label tells a tenth of the rows apart, or is a text that explains most rows with one key and different readings. A row that was sent twice, a flag in the repeated hour and a UUID make none.
    Ignoring all rows with equal readings was a wrong guess: the older property test then lost a series whose few rows equalled another's. Such a text is a label if each of its values occurs beside another.
-3. **Cells** come from the response, unless they are null. `MergeRules` has the two exceptions, each for one kind of source: OPC UA knows only the present unit, and only a command's output can be cut.
+3. **Cells** (`cells.rs`) come from the response, unless they are null or would give a stored number another unit. Only a command's output can be cut.
 
 | Option | Why not |
 |---|---|
@@ -88,6 +88,21 @@ import reads the last value that the source gave for each time and tag, in the u
 
 A property test changes the case, the names and the units of the header, beside resent rows, row IDs, corrections and retention, and reads the files as import does.
 A file that was set aside gets no corrections, so a row that expires and then returns with another value is a conflict.
+
+## A source changes a unit
+
+Stored readings that recur unchanged under another unit mean either that the unit was wrong, or that the meter has changed and the source prints its present unit. The two responses are the same.
+
+| Option | Result |
+|---|---|
+| Keep the stored unit | Built. A corrected unit never applied, silently |
+| Take the new unit, except for OPC UA | Built. A join with a table of tags made 600 readings 3.6 times too small, and overwrote their unit |
+| Compare the level of the new readings with both meanings | On paper: an older period has no new readings, and a plant's level may change by as much |
+| Store both rows, so that import names the conflict | On paper: the site stops, and no setting says which file wins |
+| **Keep the stored unit, and fail the fetch until `source.corrects_units` decides** | Nothing is overwritten, the site trains on, and `status` shows the error |
+
+With a column of units, the new rows are stored meanwhile. With a unit in the header, that period's are not, since a column has only one. Other periods are stored in either case.
+Another spelling of the unit needs no setting, nor do zeros, nor a few unchanged readings among converted ones. Nobody is asked about the readings between the last fetch and the change, which arrive only under the new unit.
 
 ## PostgreSQL
 

@@ -43,11 +43,6 @@ pub(crate) trait Source {
         true
     }
 
-    /// See [`MergeRules::has_only_present_units`].
-    fn has_only_present_units(&self) -> bool {
-        false
-    }
-
     /// Whether the response has as many lines as one for a period without rows.
     fn resembles_empty_response(&self, response: &LineCounter) -> bool {
         self.is_empty_response(response)
@@ -121,15 +116,19 @@ pub fn fetch_history_until(
         fs::remove_file(&completion_path).ok();
     }
     let update_files = async {
-        if !matches!(config.kind, SourceKind::Command { .. }) {
-            write_if_changed(&directory.with_extension(TYPED_SOURCE_EXTENSION), b"", PRIVATE_MODE)?;
-        }
+        let write_typed_file = |text_column_names: &[String]| {
+            let path = directory.with_extension(TYPED_SOURCE_EXTENSION);
+            write_if_changed(&path, text_column_names.join("\n").as_bytes(), PRIVATE_MODE)
+        };
         let password = config.read_password()?;
         match &config.kind {
             SourceKind::Postgres { url, query } => {
-                fetch.update_periods(&mut PostgresSource::open_source(config, url, password, query).await?).await
+                let mut source = PostgresSource::open_source(config, url, password, query).await?;
+                write_typed_file(&source.text_column_names)?;
+                fetch.update_periods(&mut source).await
             }
             SourceKind::OpcUa { .. } => {
+                write_typed_file(&[])?;
                 let mut source = OpcUaSource::open_source(config, password, data_directory).await?;
                 let result = fetch.update_periods(&mut source).await;
                 source.close_session().await;
@@ -157,6 +156,9 @@ pub fn fetch_history_until(
     let owner_result = inherit_owner(data_directory);
     lock.unlock()?;
     result.context("cannot fetch from [source]")?;
+    if let Some(question) = fetch.unit_question {
+        bail!(question);
+    }
     tracing::debug!(summary = ?fetch.summary, "the fetch has ended");
     owner_result.unwrap_or_else(|error| tracing::warn!("cannot set the owner of the fetched files: {error}"));
     let paths = fs::read_dir(parent_directory)?.flatten().map(|entry| entry.path());
@@ -175,6 +177,8 @@ struct Fetch<'a> {
     has_seen_table: bool,
     /// The response for a stored period was a message without that header.
     has_seen_message: bool,
+    /// Fails the fetch, but only after the other periods are stored.
+    unit_question: Option<String>,
 }
 
 /// A missing file is empty.
@@ -190,7 +194,16 @@ fn read_outline(path: &Path) -> Result<Outline> {
 impl<'a> Fetch<'a> {
     fn new(config: &'a SourceConfig, directory: &'a Path, today: Date) -> Self {
         let summary = FetchSummary::default();
-        Self { config, directory, today, summary, last_hash: None, has_seen_table: false, has_seen_message: false }
+        Self {
+            config,
+            directory,
+            today,
+            summary,
+            last_hash: None,
+            has_seen_table: false,
+            has_seen_message: false,
+            unit_question: None,
+        }
     }
 
     fn get_whole_period(&self) -> Period {
@@ -313,8 +326,8 @@ impl<'a> Fetch<'a> {
         file: RowFile,
         name: &str,
     ) -> Result<bool> {
-        let (may_be_cut, has_only_present_units) = (!source.has_only_tables(), source.has_only_present_units());
-        let rules = MergeRules { may_be_cut, has_only_present_units, ..MergeRules::default() };
+        let (may_be_cut, corrects_units) = (!source.has_only_tables(), self.config.corrects_units);
+        let rules = MergeRules { may_be_cut, corrects_units, ..MergeRules::default() };
         let (has_kept_rows, unconfirmed_line) = self.store_rows(file, name, rules)?;
         let Some(line) = unconfirmed_line else { return Ok(has_kept_rows) };
         let mut file = self.request_rows(source, period).await?;
@@ -341,6 +354,9 @@ impl<'a> Fetch<'a> {
         if LineCounter::read_file(file.flush_file()?, stored.count_bytes())?.compute_hash() != stored.compute_hash() {
             let (stored_text, received_text) = (fs::read(&path).context(read_error)?, fs::read(file.flush_file()?)?);
             let merge = merge_rows(&stored_text, &received_text, rules);
+            if let Some(question) = merge.unit_question {
+                self.unit_question.get_or_insert(format!("{question} ({})", path.display()));
+            }
             let has_kept_rows = !merge.kept_rows.is_empty() && merge.earlier_text.is_none();
             (new_row_count, outcome) = (merge.new_row_count, (has_kept_rows, merge.unconfirmed_line.map(Vec::from)));
             if *merge.text == *stored_text {

@@ -163,14 +163,6 @@ fn rows_stay_under_their_header_if_the_response_lacks_their_label_or_value_colum
 }
 
 #[test]
-fn unit_cell_is_corrected_but_not_emptied() {
-    let stored = "time,tag,value,unit\n2026-01-01 00:00,a,1.5,l/min\n2026-01-01 01:00,a,2.5,l/min\n";
-    let received = stored.replace("l/min", "m3/h");
-    assert_eq!(merge_texts(stored, &received), received);
-    assert_eq!(merge_texts(stored, &stored.replace("l/min", "")), stored);
-}
-
-#[test]
 fn shortened_last_value_applies_once_a_second_response_confirms_it() {
     let stored = "time,a,b\n2026-01-01 00:00,1,2\n2026-01-01 01:00,3,400\n2026-01-01 02:00,5,900\n";
     let (received, rules) = (stored.replace("900", "90"), MergeRules { may_be_cut: true, ..MergeRules::default() });

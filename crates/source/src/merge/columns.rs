@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use pessimist_import::{is_same_column_name, split_column_unit};
+use pessimist_import::{is_known_unit, is_same_column_name, is_same_unit, split_column_unit};
 
 use super::key::is_sampled_time;
-use super::table::{Table, is_number, is_time, list_characters, split_cells, trim_cell};
+use super::table::{Table, is_number, is_time, is_zero, list_characters, split_cells, trim_cell};
 use super::{Cells, is_null};
 
 /// The share of a stored column's cells that must recur at their times for another header to count as its new name.
@@ -15,17 +15,21 @@ const MIN_RECURRING_SHARE: f64 = 0.9;
 pub(super) struct Column<'a> {
     pub header_cells: Cells<'a>,
     pub stored_index: Option<usize>,
+    /// Whether a stored number could mean something else under the response's header.
+    pub is_converted: bool,
+    /// Whether the stored header stays, because only that states the unit of the same readings.
+    pub keeps_stored_header: bool,
 }
 
 pub(super) struct JoinedColumns<'a> {
     /// The columns of the response, and then those that only the stored table has.
     pub columns: Vec<Column<'a>>,
     pub received_count: usize,
-    /// Whether a stored number could mean something else under the response's header.
-    pub has_changed_unit: bool,
+    /// The stored and the received unit of a column whose readings recur under another one.
+    pub relabelled_units: Option<[String; 2]>,
 }
 
-fn decode_cell(cell: &[u8]) -> String {
+pub(super) fn decode_cell(cell: &[u8]) -> String {
     String::from_utf8_lossy(&Vec::from_iter(list_characters(cell))).trim_start_matches(['\u{feff}', '\u{fffd}']).into()
 }
 
@@ -34,6 +38,13 @@ fn compare_headers(stored: &Cells, received: &Cells) -> Option<bool> {
     let names = [decode_cell(stored.first()?), decode_cell(received.first()?)];
     let [first, second] = [&names[0], &names[1]].map(|name| split_column_unit(name));
     is_same_column_name(first.0, second.0).then(|| first.1 == second.1 && stored[1..] == received[1..])
+}
+
+/// Returns the unit in a column's name, or in its cell of a row of units.
+fn find_header_unit(cells: &Cells) -> Option<String> {
+    let name = decode_cell(cells.first()?);
+    let mut units = cells[1..].iter().map(|cell| decode_cell(cell).trim_matches(['[', ']', '(', ')']).to_owned());
+    split_column_unit(&name).1.map(String::from).or_else(|| units.find(|unit| is_known_unit(unit)))
 }
 
 /// Takes the index and the header of a stored column, and those of a received one.
@@ -47,7 +58,6 @@ fn collect_timed_cells<'a>(table: &Table<'a>, time_column: usize, column: usize,
     let get_cell = |row, index| trim_cell(split_cells(row, table.delimiter).nth(index).unwrap_or_default());
     let rows = table.list_rows().filter(|row| is_sampled_time(get_cell(row, time_column), row_count));
     let cells = rows.map(|row| [time_column, column].map(|index| get_cell(row, index)));
-    let is_zero = |cell| is_number(cell) && !cell.iter().any(|byte| (b'1'..=b'9').contains(byte));
     cells.filter(|[_, cell]| !is_null(cell) && !is_zero(cell)).collect()
 }
 
@@ -62,17 +72,16 @@ fn has_same_cells(stored: &TimedCells, received: &TimedCells, have_same_name: bo
 
 /// Returns `None` if no table can hold the rows of both.
 pub(super) fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Option<JoinedColumns<'a>> {
-    let mut unmatched = Vec::from_iter(stored.list_columns()?.into_iter().enumerate());
-    let create_column = |header_cells| Column { header_cells, stored_index: None };
+    let stored_headers = stored.list_columns()?;
+    let mut unmatched = Vec::from_iter(stored_headers.iter().cloned().enumerate());
+    let create_column =
+        |header_cells| Column { header_cells, stored_index: None, is_converted: false, keeps_stored_header: false };
     let mut columns = Vec::from_iter(received.list_columns()?.into_iter().map(create_column));
     let mut match_columns = |columns: &mut [Column], is_match: &MatchPredicate| {
-        let mut has_match = false;
         for (index, column) in columns.iter_mut().enumerate().filter(|(_, column)| column.stored_index.is_none()) {
             let position = unmatched.iter().position(|stored| is_match(stored, (index, &column.header_cells)));
             column.stored_index = position.map(|position| unmatched.remove(position).0);
-            has_match |= position.is_some();
         }
-        has_match
     };
     match_columns(&mut columns, &|(_, old), (_, new)| old == new);
     match_columns(&mut columns, &|(_, old), (_, new)| compare_headers(old, new) == Some(true));
@@ -85,7 +94,7 @@ pub(super) fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Opti
     if let Some((stored_time, received_time)) = time_columns {
         // Each column is read at most once, and only if the headers differ.
         let create_cache = |count| vec![std::cell::OnceCell::new(); count];
-        let (stored_cache, received_cache) = (create_cache(stored.list_columns()?.len()), create_cache(columns.len()));
+        let (stored_cache, received_cache) = (create_cache(stored_headers.len()), create_cache(columns.len()));
         let row_count = stored.row_indexes.len() + received.row_indexes.len();
         for have_same_name in [true, false] {
             match_columns(&mut columns, &|(old_index, old), (new_index, new)| {
@@ -100,7 +109,20 @@ pub(super) fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Opti
             });
         }
     }
-    let has_changed_unit = match_columns(&mut columns, &|(_, old), (_, new)| compare_headers(old, new).is_some());
+    let mut relabelled_units = None;
+    for column in &mut columns {
+        let Some(old) = column.stored_index.map(|index| &stored_headers[index]) else { continue };
+        match [old, &column.header_cells].map(find_header_unit) {
+            [Some(_), None] if old.len() == column.header_cells.len() => column.keeps_stored_header = true,
+            [Some(old), new] if new.as_ref().is_none_or(|new| !is_same_unit(&old, new)) => {
+                relabelled_units = Some([old, new.unwrap_or("none".into())]);
+            }
+            _ => {}
+        }
+    }
+    columns.iter_mut().for_each(|column| column.is_converted = column.stored_index.is_none());
+    match_columns(&mut columns, &|(_, old), (_, new)| compare_headers(old, new).is_some());
+    columns.iter_mut().for_each(|column| column.is_converted &= column.stored_index.is_some());
 
     let is_addable = |(_, cells): &(usize, Cells)| {
         cells.len() == received.header_indexes.len()
@@ -108,8 +130,9 @@ pub(super) fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Opti
     };
     let is_compatible = unmatched.is_empty() || unmatched.iter().all(is_addable) && time_columns.is_some();
     let received_count = columns.len();
-    columns
-        .extend(unmatched.into_iter().map(|(index, header_cells)| Column { header_cells, stored_index: Some(index) }));
-    let joined = JoinedColumns { columns, received_count, has_changed_unit };
+    let create_dropped_column =
+        |(index, cells)| Column { stored_index: Some(index), keeps_stored_header: true, ..create_column(cells) };
+    columns.extend(unmatched.into_iter().map(create_dropped_column));
+    let joined = JoinedColumns { columns, received_count, relabelled_units };
     (stored.delimiter == received.delimiter && is_compatible).then_some(joined)
 }

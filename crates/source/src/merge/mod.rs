@@ -1,8 +1,9 @@
 //! Merges a response into the stored rows of its period: it can add a row or correct a value, but remove neither.
 //!
-//! [`columns`] pairs the columns, [`key`] pairs the rows, and [`complete_cells`] joins the cells of a pair. What has no
+//! [`columns`] pairs the columns, [`key`] pairs the rows, and [`cells`] joins the cells of a pair. What has no
 //! counterpart stays, and stays under its own header if the response's would change its meaning.
 
+mod cells;
 #[cfg(test)]
 mod change_tests;
 mod columns;
@@ -10,6 +11,8 @@ mod key;
 mod table;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod unit_tests;
 
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -17,14 +20,17 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
-use columns::{JoinedColumns, join_columns};
+use cells::CellMerger;
+use columns::{JoinedColumns, decode_cell, join_columns};
 use key::{extract_key, select_key_columns};
 use pessimist_files::read_if_present;
+use pessimist_import::is_same_column_name;
 use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
 
 /// How exporters print a value that the source does not have.
 const NULL_CELLS: [&str; 7] = ["", "null", "none", "nan", "na", "n/a", "\\n"];
-const UNIT_COLUMN: &[u8] = b"unit";
+/// Import's default for `format.value_column`.
+const VALUE_COLUMN: &str = "value";
 
 /// The file with this extension beside a row directory lists the files that a warning has called outdated.
 pub(crate) const OUTDATED_EXTENSION: &str = "outdated";
@@ -38,8 +44,8 @@ pub(crate) struct MergeRules<'a> {
     pub may_be_cut: bool,
     /// The [`Merge::unconfirmed_line`] of the previous response. A cut does not recur at the same byte.
     pub confirmed_line: &'a [u8],
-    /// Each row has its tag's present unit, whatever that was at the row's time.
-    pub has_only_present_units: bool,
+    /// See [`crate::SourceConfig::corrects_units`].
+    pub corrects_units: Option<bool>,
 }
 
 pub(crate) struct Merge<'a> {
@@ -52,11 +58,20 @@ pub(crate) struct Merge<'a> {
     pub earlier_text: Option<Vec<u8>>,
     /// The response's last line, if it was ignored although it may be a correction.
     pub unconfirmed_line: Option<&'a [u8]>,
+    /// An error's message, if stored readings recur under another unit. A correction and a new meter both look like that.
+    pub unit_question: Option<String>,
 }
 
 impl<'a> Merge<'a> {
     fn new(text: impl Into<Cow<'a, [u8]>>, new_row_count: u64, kept_rows: Vec<&'a [u8]>) -> Self {
-        Self { text: text.into(), new_row_count, kept_rows, earlier_text: None, unconfirmed_line: None }
+        Self {
+            text: text.into(),
+            new_row_count,
+            kept_rows,
+            earlier_text: None,
+            unconfirmed_line: None,
+            unit_question: None,
+        }
     }
 }
 
@@ -72,6 +87,13 @@ impl Outline {
         let header = table.list_header_lines().next().map(|line| trim_cell(line).into());
         Self { has_rows: !table.row_indexes.is_empty(), header }
     }
+}
+
+fn format_unit_question([old, new]: [String; 2], alternative: &str) -> String {
+    format!(
+        "[source] has changed the unit of stored readings from {old} to {new}, but not their values. Set \
+         source.corrects_units = true if {old} was wrong; if it was right, {alternative}"
+    )
 }
 
 fn is_null(cell: &[u8]) -> bool {
@@ -136,9 +158,14 @@ fn merge_tables<'a>(
             ..Merge::new(received_text, new_row_count, stored_rows.clone())
         }
     };
-    let Some(JoinedColumns { columns, received_count, has_changed_unit }) = join_columns(stored, &received) else {
+    let Some(JoinedColumns { columns, received_count, relabelled_units }) = join_columns(stored, &received) else {
         return separate_tables();
     };
+    if let Some(units) = relabelled_units.filter(|_| rules.corrects_units != Some(true)) {
+        // A column has one unit, so no file can hold the readings of both.
+        let unit_question = Some(format_unit_question(units, "make the source convert its earlier readings"));
+        return Merge { unit_question, ..Merge::new(stored_text, 0, stored_rows) };
+    }
 
     // Both give a row in `columns`.
     let (delimiter, has_more_columns) = (received.delimiter, columns.len() > received_count);
@@ -162,13 +189,25 @@ fn merge_tables<'a>(
         let stored_key = select_key_columns(|_| list_rows(0), &stored_columns);
         let lacks_label = stored_key.iter().skip(1).any(|&column| column >= received_count);
         // A new column may replace a long table's values, which would then be empty in the new rows without an error.
-        let lacks_numbers = || list_rows(0).any(|row| row[received_count..].iter().any(|cell| is_number(cell)));
-        if lacks_label || stored_key.len() > 1 && shared_columns.len() < received_count && lacks_numbers() {
+        let has_numbers = |side, column: usize| list_rows(side).any(|row| is_number(row[column]));
+        let is_value_column = |&column: &usize| {
+            columns[column].header_cells.iter().any(|name| is_same_column_name(&decode_cell(name), VALUE_COLUMN))
+        };
+        let replaces_values = || {
+            !shared_columns.iter().any(is_value_column)
+                && (received_count..columns.len()).any(|column| has_numbers(0, column))
+                && (0..received_count).any(|column| !shared_columns.contains(&column) && has_numbers(1, column))
+        };
+        if lacks_label || stored_key.len() > 1 && replaces_values() {
             return separate_tables();
         }
     }
     let key_columns = select_key_columns(list_rows, &shared_columns);
-    let unit_column = columns.iter().position(|column| column.header_cells == [UNIT_COLUMN]);
+    let reading_columns = Vec::from_iter(shared_columns.iter().copied().filter(|column| !key_columns.contains(column)));
+    let converted_columns = Vec::from_iter((0..received_count).filter(|&column| columns[column].is_converted));
+    let mut cell_merger = CellMerger::new(&columns, received_count, reading_columns.clone(), rules.corrects_units);
+    // It has the stored rows whose reading in a converted column the response lacks.
+    let mut earlier_rows = Vec::new();
 
     let matched_indexes: HashSet<usize> = matches.iter().flatten().copied().collect();
     let mut unmatched = HashMap::<_, VecDeque<_>>::new();
@@ -185,33 +224,49 @@ fn merge_tables<'a>(
             let stored_cells = split_stored(row);
             *matched_index = unmatched.get_mut(&extract_key(&stored_cells, &key_columns)).and_then(VecDeque::pop_front);
             let Some(index) = *matched_index else {
-                let text =
-                    if has_same_header && row.ends_with(line_end) { row.to_vec() } else { format_row(stored_cells) };
-                insertions.entry(next_index).or_default().extend(text);
+                if !converted_columns.is_empty() {
+                    earlier_rows.extend_from_slice(row);
+                } else if has_same_header && row.ends_with(line_end) {
+                    insertions.entry(next_index).or_default().extend_from_slice(row);
+                } else {
+                    insertions.entry(next_index).or_default().extend(format_row(stored_cells));
+                }
                 kept_rows.push(*row);
                 continue;
             };
             let received_cells = split_received(received_rows[index]);
-            let cells = complete_cells(received_cells.clone(), &stored_cells, received_count, unit_column, rules);
+            let cells = cell_merger.complete_cells(received_cells.clone(), &stored_cells);
+            let lacks_reading =
+                converted_columns.iter().any(|&column| is_null(cells[column]) && is_number(stored_cells[column]));
+            if lacks_reading {
+                // A converted or corrected number would conflict with its stored copy.
+                let mut earlier_cells = Vec::from_iter(split_cells(row, delimiter));
+                for &column in reading_columns.iter().filter(|&&column| is_number(cells[column])) {
+                    if converted_columns.contains(&column) || cells[column] != stored_cells[column] {
+                        let cell = columns[column].stored_index.and_then(|index| earlier_cells.get_mut(index));
+                        // The zero byte belongs to the delimiter in UTF-16.
+                        cell.into_iter().for_each(|cell| *cell = if cell.contains(&0) { b"\0" } else { b"" });
+                    }
+                }
+                earlier_rows.extend([earlier_cells.join(&delimiter), split_line_end(row).1.into()].concat());
+            }
+            kept_rows.extend((lacks_reading || cells != received_cells).then_some(*row));
             if cells != received_cells {
                 completed_rows.insert(index, format_row(cells));
-                kept_rows.push(*row);
             }
         }
         next_index = matched_index.map_or(next_index, |index| index + 1);
     }
 
-    if has_changed_unit {
-        let header = &stored.lines[..stored.row_indexes[0]];
-        let earlier_text = (!kept_rows.is_empty()).then(|| [header, &kept_rows].concat().concat());
-        return Merge { earlier_text, ..Merge::new(received_text, count_new_rows(&matches), kept_rows) };
-    }
-
+    let keeps_stored_header = columns.iter().any(|column| column.keeps_stored_header);
     let (first_line, mut text) = (received.row_indexes[0], Vec::with_capacity(received_text.len()));
     for (index, line) in received.lines[..first_line].iter().enumerate() {
-        match received.header_indexes.iter().position(|header| *header == index).filter(|_| has_more_columns) {
+        match received.header_indexes.iter().position(|header| *header == index).filter(|_| keeps_stored_header) {
             Some(position) => {
-                text.extend(format_row(columns.iter().map(|column| column.header_cells[position]).collect()))
+                let stored_cells = split_stored(stored.lines[stored.header_indexes[position]]);
+                let cells = columns.iter().zip(stored_cells).zip(split_received(line));
+                let cells = cells.map(|((column, old), new)| if column.keeps_stored_header { old } else { new });
+                text.extend(format_row(cells.collect()));
             }
             None => text.extend_from_slice(line),
         }
@@ -223,28 +278,10 @@ fn merge_tables<'a>(
     }
     text.extend(insertions.remove(&received_rows.len()).unwrap_or_default());
     text.extend(received.lines[first_line + received_rows.len()..].concat());
-    Merge::new(text, count_new_rows(&matches), kept_rows)
-}
-
-/// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
-/// unchanged reading.
-fn complete_cells<'a>(
-    mut cells: Cells<'a>,
-    stored: &Cells<'a>,
-    received_count: usize,
-    unit_column: Option<usize>,
-    rules: MergeRules,
-) -> Cells<'a> {
-    let has_same_numbers =
-        cells.iter().zip(stored).all(|(new, old)| !is_number(new) || trim_cell(new) == trim_cell(old));
-    for (column, (new, old)) in cells.iter_mut().zip(stored).enumerate() {
-        let lacks_unit = Some(column) == unit_column && (rules.has_only_present_units || is_null(new));
-        let is_earlier_unit = lacks_unit && has_same_numbers && !is_null(old);
-        if is_null(new) && is_number(old) || column >= received_count || is_earlier_unit {
-            *new = old;
-        }
-    }
-    cells
+    let earlier_text =
+        (!earlier_rows.is_empty()).then(|| [stored.lines[..stored.row_indexes[0]].concat(), earlier_rows].concat());
+    let unit_question = cell_merger.find_relabelled_units().map(|units| format_unit_question(units, "set it to false"));
+    Merge { earlier_text, unit_question, ..Merge::new(text, count_new_rows(&matches), kept_rows) }
 }
 
 /// Whether `copy`, an earlier text of the fetched file at `path`, has a row that no file of its directory has.
@@ -262,7 +299,8 @@ pub fn has_lost_rows(path: &Path, copy: &[u8]) -> io::Result<bool> {
     if current == copy {
         return Ok(false);
     }
-    let kept_rows = merge_rows(copy, &current, MergeRules::default()).kept_rows;
+    let rules = MergeRules { corrects_units: Some(true), ..MergeRules::default() };
+    let kept_rows = merge_rows(copy, &current, rules).kept_rows;
     let mut rows: HashSet<_> = kept_rows.into_iter().map(trim_cell).collect();
     // A new fetch may have stored the rows under other periods.
     let entries = path.parent().and_then(|directory| directory.read_dir().ok()).into_iter().flatten();

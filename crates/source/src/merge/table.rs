@@ -32,6 +32,11 @@ pub(super) fn is_number(cell: &[u8]) -> bool {
         && list_characters(cell).all(|byte| byte.is_ascii_digit() || b"+-.,eE ".contains(&byte))
 }
 
+/// Such a reading is equal in most units.
+pub(super) fn is_zero(cell: &[u8]) -> bool {
+    is_number(cell) && !cell.iter().any(|byte| (b'1'..=b'9').contains(byte))
+}
+
 pub(super) fn is_time(cell: &[u8]) -> bool {
     let count_characters = |set: &[u8]| list_characters(cell).filter(|byte| set.contains(byte)).count();
     let is_unix_time = list_characters(cell).take_while(u8::is_ascii_digit).count() >= MIN_UNIX_DIGIT_COUNT;

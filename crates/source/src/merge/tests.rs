@@ -72,10 +72,11 @@ fn list_sorted_lines(text: &[u8]) -> Vec<String> {
     lines
 }
 
+/// The rules of a command.
 fn merge_texts(stored: &[u8], received: &[u8]) -> Vec<u8> {
-    let rules = MergeRules { may_be_cut: true, has_only_present_units: true, ..MergeRules::default() };
-    let merge = merge_rows(stored, received, rules);
+    let merge = merge_rows(stored, received, MergeRules { may_be_cut: true, ..MergeRules::default() });
     assert!(merge.earlier_text.is_none(), "the columns are incompatible");
+    assert_eq!(merge.unit_question, None);
     merge.text.into()
 }
 
@@ -164,7 +165,13 @@ fn row_that_is_cut_at_any_byte_changes_no_stored_value() {
 fn unchanged_reading_keeps_its_stored_unit() {
     let stored = "time,tag,value,unit\n2026-01-01 00:00,a,1.5,m3/h\n2026-01-01 01:00,a,2.5,\n";
     let received = stored.replace(",m3/h", ",").replace(",\n", ",l/min\n");
-    assert_eq!(merge_texts(stored.as_bytes(), received.as_bytes()), stored.replace(",\n", ",l/min\n").as_bytes());
+    // The rules of a command, of PostgreSQL and of OPC UA.
+    for (may_be_cut, corrects_units) in [(true, None), (false, None), (false, Some(false))] {
+        let rules = MergeRules { may_be_cut, corrects_units, ..MergeRules::default() };
+        let merge = merge_rows(stored.as_bytes(), received.as_bytes(), rules);
+        assert_eq!(merge.text, stored.replace(",\n", ",l/min\n").as_bytes());
+        assert_eq!(merge.unit_question.is_some(), corrects_units.is_none());
+    }
 }
 
 #[test]

@@ -22,6 +22,7 @@ use crate::url::SourceUrl;
 const BOUND_OFFSET: SignedDuration = SignedDuration::from_micros(1);
 /// The end of a time that the query has computed from an offset bound.
 const OFFSET_TIME_SUFFIX: &str = ":59.999999";
+const NUMBER_TYPES: [&str; 6] = ["smallint", "integer", "bigint", "real", "double precision", "numeric"];
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A pooler gives the connection to other clients after each transaction, so no setting and no statement may outlast one.
 const TRANSACTION_START: &str = "begin read only; set local datestyle = iso; set local extra_float_digits = 3";
@@ -97,6 +98,8 @@ impl Connection {
 pub(crate) struct PostgresSource {
     connection: Connection,
     column_names: Vec<String>,
+    /// The columns that may have numbers in another syntax than PostgreSQL's.
+    pub text_column_names: Vec<String>,
     /// The columns of a timestamp type.
     time_indexes: Vec<usize>,
     /// The server converts each column to text, as it does for `copy`, which takes no parameters.
@@ -148,6 +151,9 @@ impl PostgresSource {
         let type_names = connection.list_texts(&type_query).await?;
         let is_timestamp = |&index: &usize| type_names[index].starts_with("timestamp with");
         let time_indexes: Vec<_> = (0..type_names.len()).filter(is_timestamp).collect();
+        let text_columns =
+            column_names.iter().zip(&type_names).filter(|(_, name)| !NUMBER_TYPES.contains(&name.as_str()));
+        let text_column_names = text_columns.map(|(name, _)| name.clone()).collect();
         let filter = match time_indexes[..] {
             _ if query.contains("$1") && query.contains("$2") => String::new(),
             [index] => format!("where c{index} >= $1 and c{index} < $2"),
@@ -162,6 +168,7 @@ impl PostgresSource {
         Ok(Self {
             connection,
             column_names,
+            text_column_names,
             time_indexes,
             row_query,
             existence_query: format!("select exists(select {clauses})"),

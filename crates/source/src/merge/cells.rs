@@ -1,0 +1,80 @@
+//! Joins the cells of a stored row and of the received row with its key. A stored number always keeps its stored unit,
+//! unless `source.corrects_units` says otherwise.
+
+use std::collections::BTreeMap;
+
+use pessimist_import::{is_known_unit, is_same_unit, is_unit_column_name};
+
+use super::columns::{Column, decode_cell};
+use super::table::{is_number, is_zero, trim_cell};
+use super::{Cells, is_null};
+
+pub(super) struct CellMerger<'a> {
+    columns: &'a [Column<'a>],
+    received_count: usize,
+    unit_columns: Vec<usize>,
+    /// The columns of both tables outside the key.
+    reading_columns: Vec<usize>,
+    corrects_units: Option<bool>,
+    /// For a stored and a received unit, the numbers of converted readings and of those that recur unchanged.
+    change_counts: BTreeMap<[&'a [u8]; 2], [usize; 2]>,
+}
+
+impl<'a> CellMerger<'a> {
+    pub fn new(
+        columns: &'a [Column<'a>],
+        received_count: usize,
+        reading_columns: Vec<usize>,
+        corrects_units: Option<bool>,
+    ) -> Self {
+        let is_unit_column = |&index: &usize| {
+            columns[index].header_cells.first().is_some_and(|name| is_unit_column_name(&decode_cell(name)))
+        };
+        let unit_columns = (0..columns.len()).filter(is_unit_column).collect();
+        Self { columns, received_count, unit_columns, reading_columns, corrects_units, change_counts: BTreeMap::new() }
+    }
+
+    /// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
+    /// unchanged reading. A converted column takes nothing from `stored`.
+    pub fn complete_cells<'b: 'a>(&mut self, mut cells: Cells<'b>, stored: &Cells<'b>) -> Cells<'b> {
+        let is_equal = |column: usize| trim_cell(cells[column]) == trim_cell(stored[column]);
+        let is_restored = |column: usize| is_null(cells[column]) && is_number(stored[column]);
+        let readings = || self.reading_columns.iter().copied();
+        let has_same_numbers = readings().all(|column| !is_number(cells[column]) || is_equal(column));
+        let has_nonzero_number = readings().any(|column| is_number(cells[column]) && !is_zero(cells[column]));
+        let has_restored_number = readings().any(is_restored);
+        let is_converted = self.columns.iter().any(|column| column.is_converted);
+        let mut kept_columns = Vec::from_iter((0..self.columns.len()).filter(|&column| {
+            // A dropped unit would contradict that of a converted column's header.
+            let is_outdated = self.columns[column].is_converted || is_converted && self.unit_columns.contains(&column);
+            !is_outdated && (column >= self.received_count || is_restored(column))
+        }));
+        for &column in self.unit_columns.iter().filter(|&&column| column < self.received_count && !is_equal(column)) {
+            let units = [stored[column], cells[column]].map(trim_cell);
+            if !is_converted && has_restored_number {
+                // The unit may be that of the restored number or of a received one, so all readings stay as stored.
+                kept_columns.extend(readings().chain([column]));
+            } else if is_null(units[0]) {
+                continue;
+            } else if is_null(units[1]) || self.corrects_units == Some(false) {
+                kept_columns.extend(has_same_numbers.then_some(column));
+            } else if let [old, new] = units.map(decode_cell)
+                && self.corrects_units.is_none()
+                && is_known_unit(&old)
+                && !is_same_unit(&old, &new)
+            {
+                kept_columns.extend(has_same_numbers.then_some(column));
+                self.change_counts.entry(units).or_default()[usize::from(has_same_numbers)] +=
+                    usize::from(has_nonzero_number);
+            }
+        }
+        kept_columns.into_iter().for_each(|column| cells[column] = stored[column]);
+        cells
+    }
+
+    /// Returns a stored unit, and the received one under which most of its readings recur unchanged.
+    pub fn find_relabelled_units(&self) -> Option<[String; 2]> {
+        let (units, _) = self.change_counts.iter().find(|(_, [converted, unchanged])| unchanged > converted)?;
+        Some(units.map(decode_cell))
+    }
+}

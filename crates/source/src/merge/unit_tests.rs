@@ -1,0 +1,114 @@
+//! A source changes a unit, under the rules of each kind of source and each `source.corrects_units`.
+
+use super::*;
+
+/// `@` stands for the time, which is an hour later in each of `rows`.
+fn format_table(header: &str, rows: &[&str]) -> String {
+    let format_row = |(row, hour): (&&str, usize)| row.replace('@', &format!("2026-01-01 {hour:02}:00")) + "\n";
+    format!("{header}\n{}", String::from_iter(rows.iter().zip(0..).map(format_row)))
+}
+
+/// Returns the text, the earlier text, and whether the fetch asks. They are the same for a command and for PostgreSQL.
+fn merge_texts(stored: &str, received: &str, corrects_units: Option<bool>) -> (String, String, bool) {
+    let [first, second] = [true, false].map(|may_be_cut| {
+        let rules = MergeRules { may_be_cut, corrects_units, ..MergeRules::default() };
+        let merge = merge_rows(stored.as_bytes(), received.as_bytes(), rules);
+        let [text, earlier_text] = [merge.text.into(), merge.earlier_text.unwrap_or_default()].map(String::from_utf8);
+        (text.unwrap(), earlier_text.unwrap(), merge.unit_question.is_some())
+    });
+    assert_eq!(first, second);
+    first
+}
+
+fn check_merge(header: &str, [stored, received, expected]: [&[&str]; 3], corrects_units: Option<bool>, asks: bool) {
+    let [stored, received, expected] = [stored, received, expected].map(|rows| format_table(header, rows));
+    assert_eq!(merge_texts(&stored, &received, corrects_units), (expected, String::new(), asks), "{corrects_units:?}");
+}
+
+const SETTINGS: [Option<bool>; 3] = [None, Some(false), Some(true)];
+const LONG_HEADER: &str = "time,tag,value,unit";
+
+#[test]
+fn unchanged_reading_gets_another_unit_only_with_corrects_units() {
+    let stored = ["@,a,1.5,l/s", "@,a,2.5,l/s"];
+    let received = ["@,a,1.5,m3/h", "@,a,2.5,m3/h", "@,a,9.5,m3/h"];
+    let kept = [stored[0], stored[1], received[2]];
+    for header in [LONG_HEADER, "time,tag,value,UoM"] {
+        check_merge(header, [&stored, &received, &kept], None, true);
+        check_merge(header, [&stored, &received, &kept], Some(false), false);
+        check_merge(header, [&stored, &received, &received], Some(true), false);
+    }
+}
+
+#[test]
+fn empty_or_respelled_unit_and_zero_readings_need_no_setting() {
+    let stored = ["@,a,1.5,degC", "@,a,2.5,degC"];
+    for corrects_units in SETTINGS {
+        check_merge(LONG_HEADER, [&stored, &["@,a,1.5,", "@,a,2.5,"], &stored], corrects_units, false);
+        check_merge(LONG_HEADER, [&["@,a,1.5,", "@,a,2.5,"], &stored, &stored], corrects_units, false);
+    }
+    let respelled = ["@,a,1.5,°C", "@,a,2.5,°C"];
+    check_merge(LONG_HEADER, [&stored, &respelled, &respelled], None, false);
+    let zeros = ["@,a,0,l/s", "@,a,0.0,l/s"];
+    check_merge(LONG_HEADER, [&zeros, &["@,a,0,m3/h", "@,a,0.0,m3/h"], &zeros], None, false);
+}
+
+#[test]
+fn value_that_the_response_lacks_keeps_its_stored_unit() {
+    for corrects_units in SETTINGS {
+        let (stored, received) = (["@,a,1.5,l/s", "@,a,2.5,l/s"], ["@,a,,m3/h", "@,a,9.0,m3/h"]);
+        check_merge(LONG_HEADER, [&stored, &received, &[stored[0], received[1]]], corrects_units, false);
+        // The restored number is not the one that the unit describes.
+        let (stored, received) = (["@,1.5,l/s,7", "@,2.5,l/s,8"], ["@,5.4,m3/h,", "@,9.0,m3/h,8"]);
+        check_merge("time,a,a_unit,b", [&stored, &received, &[stored[0], received[1]]], corrects_units, false);
+    }
+}
+
+#[test]
+fn header_relabels_stored_readings_only_with_corrects_units() {
+    for headers in [["time,a [l/s],b", "time,a [m3/h],b"], ["time,a,b\n,l/s,kW", "time,a,b\n,m3/h,kW"]] {
+        let stored = format_table(headers[0], &["@,1.5,7", "@,2.5,8"]);
+        let received = format_table(headers[1], &["@,1.5,7", "@,2.5,8", "@,3.5,9"]);
+        for corrects_units in [None, Some(false)] {
+            assert_eq!(merge_texts(&stored, &received, corrects_units), (stored.clone(), String::new(), true));
+        }
+        assert_eq!(merge_texts(&stored, &received, Some(true)), (received, String::new(), false));
+    }
+}
+
+#[test]
+fn header_that_stops_stating_a_unit_keeps_the_stored_one() {
+    let (header, rows) = ("time,a [l/s],\"b, c\"", ["@,1.5,7", "@,2.5,8", "@,3.5,9"]);
+    let (stored, received) = (format_table(header, &rows[..2]), format_table("time,a,\"b, c\"", &rows));
+    assert_eq!(merge_texts(&stored, &received, None), (format_table(header, &rows), String::new(), false));
+}
+
+#[test]
+fn reading_of_a_converted_column_is_stored_once() {
+    let stored = format_table("time,a [l/s],b,c", &["@,1.5,7,1", "@,2.5,8,2", "@,3.5,9,3"]);
+    let received = format_table("time,a [m3/h],b", &["@,,6", "@,9.0,", "@,12.6,9"]);
+    let text = format_table("time,a [m3/h],b,c", &["@,,6,1", "@,9.0,8,2", "@,12.6,9,3"]);
+    let earlier_text = format_table("time,a [l/s],b,c", &["@,1.5,,1"]);
+    assert_eq!(merge_texts(&stored, &received, None), (text, earlier_text, false));
+}
+
+#[test]
+fn rows_get_corrections_after_an_unused_column_is_replaced() {
+    for (value_name, name, cell) in [("value", "note", "ok"), ("value", "rank", "5"), ("wert", "note", "ok")] {
+        let stored = format_table(&format!("time,tag,{value_name},priority"), &["@,a,1.5,1\n@,b,2.5,1"; 2]);
+        let row = format!("@,a,1.5,{cell}\n@,b,7.5,{cell}");
+        let received = format_table(&format!("time,tag,{value_name},{name}"), &[&row, &row]);
+        let row = format!("@,a,1.5,{cell},1\n@,b,7.5,{cell},1");
+        let text = format_table(&format!("time,tag,{value_name},{name},priority"), &[&row, &row]);
+        assert_eq!(merge_texts(&stored, &received, None), (text, String::new(), false));
+    }
+}
+
+/// See `journal/bugs/open/bug-kept-value-gets-new-quality.md`.
+#[test]
+#[should_panic(expected = "the bad reading counts as good")]
+fn value_that_the_response_lacks_keeps_its_bad_quality() {
+    let [stored, received] =
+        ["@,a,999,Bad", "@,a,,Good"].map(|row| format_table("time,tag,value,quality", &[row, "@,a,2.5,Good"]));
+    assert!(!merge_texts(&stored, &received, None).0.contains("999,Good"), "the bad reading counts as good");
+}
