@@ -192,3 +192,13 @@ def test_decimal_mark_of_the_exports_does_not_apply_to_fetched_rows(deployment, 
     assert check_log(deployment)["transition_count"] == 599
     write_site(deployment, source + '[format]\ndecimal_mark = ","\n')
     assert check_log(deployment)["columns"] == expected
+
+
+def test_decimal_mark_applies_to_a_text_column_of_postgresql(deployment, postgres, database):
+    postgres.execute_sql("create table history (timestamp timestamptz, tag text, value text)", database)
+    rows = create_rows("north")
+    cells = [(row["timestamp"], tag, f"{round(10 * row[tag]):,}".replace(",", ".")) for row in rows for tag in TAGS]
+    postgres.insert_rows(database, "history", cells)
+    settings = '[format]\ndecimal_mark = ","\ncolumns.level.scale = 0.1\ncolumns.inflow.scale = 0.1\n'
+    write_site(deployment, format_source(postgres.format_url(database)) + settings)
+    assert check_log(deployment)["columns"][0]["max"] == pytest.approx(max(row["level"] for row in rows))

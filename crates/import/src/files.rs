@@ -106,14 +106,16 @@ impl LogFiles {
 pub const FETCH_DIRECTORY: &str = "fetched";
 
 /// A file with this extension beside a source's directory says that Pessimist has printed its rows from typed values.
-/// They are UTF-8 CSV with decimal points, whatever the syntax of the site's exports.
+/// They are UTF-8 CSV with decimal points, whatever the syntax of the site's exports. Each line of that file names a
+/// column of text, whose numbers the source has formatted itself.
 pub const TYPED_SOURCE_EXTENSION: &str = "typed";
 
-pub(crate) fn is_from_typed_source(path: &str) -> bool {
-    let directory = Path::new(path).parent();
-    directory
-        .filter(|directory| directory.parent().is_some_and(|path| path.ends_with(FETCH_DIRECTORY)))
-        .is_some_and(|directory| directory.with_extension(TYPED_SOURCE_EXTENSION).exists())
+/// Returns `None` unless the file at `path` is from a typed source.
+pub(crate) fn read_text_column_names(path: &str) -> Option<Vec<String>> {
+    let directory = Path::new(path).parent()?;
+    directory.parent().filter(|path| path.ends_with(FETCH_DIRECTORY))?;
+    let text = std::fs::read_to_string(directory.with_extension(TYPED_SOURCE_EXTENSION)).ok()?;
+    Some(text.lines().map(crate::normalize_name).collect())
 }
 
 /// Returns the directory of the file at `path`, if that holds a period of a `[source]`.

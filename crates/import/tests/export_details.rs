@@ -50,7 +50,19 @@ fn create_trends(point: &str) -> [String; 2] {
 
 #[test]
 fn points_that_differ_after_a_parenthesis_or_a_comma_are_never_merged() {
-    for point in ["Load (boiler #)", "Load, boiler #", "Load; AI-#", "Load (#)", "Load (boiler #) (12 samples)"] {
+    for point in [
+        "Load (boiler #)",
+        "Load, boiler #",
+        "Load; AI-#",
+        "Load (#)",
+        "Load (boiler #) (12 samples)",
+        "Load (kW), boiler #",
+        "Load (kW) (boiler #)",
+        "Load (AI-# Present Value)",
+        "Load (1.1.1#)",
+        "Load (meter # reading)",
+        "Load, 2024-02-01, boiler #",
+    ] {
         let files = create_trends(point);
         for format in ["", "columns.load = 'trend'"] {
             assert_ne!(import_loads(&files, format), Ok(vec![900.0, 70.0]), "{point} {format}");
@@ -66,7 +78,26 @@ fn points_that_differ_after_a_parenthesis_or_a_comma_are_never_merged() {
 
 #[test]
 fn period_or_sample_count_after_a_tag_is_no_part_of_it() {
-    for details in [" (28# samples)", ", from 2024-02-0# to 2024-02-09", "; 0#.02.2024", " (n=#)", " (kW)", ", 0#:00"] {
+    for details in [
+        " (28# samples)",
+        ", from 2024-02-0# to 2024-02-09",
+        "; 0#.02.2024",
+        " (n=#)",
+        " (kW)",
+        ", 0#:00",
+        " (1,44# samples)",
+        " (# Feb 2024)",
+        " (Feb #, 2024)",
+        ", February 202#",
+        " (2024020#)",
+        " (week #)",
+        " (from 2024-02-0# to 2024-02-09)",
+        " (2024-02-0#_0000)",
+        " (exported 28# samples)",
+        " (5 min average)",
+        ", Heat load",
+        ", Heat load (kW), 2024-02-0#T00:00:00Z",
+    ] {
         for format in ["columns.load = 'B1.LOAD'", "columns.load = 'trend'"] {
             let loads = import_loads(&create_trends(&format!("B1.LOAD{details}")), format);
             assert_eq!(loads, Ok(vec![900.0, 70.0]), "{details} {format}");
@@ -84,10 +115,19 @@ fn nested_json_unit_is_applied_if_it_is_an_attribute_and_otherwise_questioned() 
         "{'attributes': {'unit_of_measurement': 'MW'}}",
         "{'standby': {'unit': 'W'}, 'new_state': {'attributes': {'unit': 'MW'}}}",
         "{'attributes': {'unit': 'W'}, 'unit': 'MW'}",
+        "{'range': '[0, 5)', 'modes': ['a'], 'unit': 'MW'}",
     ] {
         assert_eq!(import_cell(cell), Ok(vec![2000.0]), "{cell}");
     }
-    assert!(import_cell("{'standby': {'value': 40, 'unit': 'W'}}").unwrap_err().contains("unit"));
+    let states = "{'old_state': {'attributes': {'unit': 'W'}}, 'new_state': {'attributes': {'unit': 'kW'}}}";
+    assert_eq!(import_cell(states), Ok(vec![2.0]));
+    for cell in [
+        "{'standby': {'value': 40, 'unit': 'W'}}",
+        "{'standby': {'value': 40, 'meta': {'unit': 'W'}}}",
+        "{'properties': [{'name': 'standby', 'value': 40, 'unit': 'W'}]}",
+    ] {
+        assert!(import_cell(cell).unwrap_err().contains("unit"), "{cell}");
+    }
     assert_eq!(import_cell("{'room': {'value': 20, 'unit': 'degC'}}"), Ok(vec![2.0]));
 }
 
@@ -107,9 +147,37 @@ fn typed_source_needs_only_those_settings_of_the_exports_that_fit_its_rows() {
         std::fs::create_dir_all(&directory).unwrap();
         std::fs::write(directory.join("2024-02-01_2024-02-02.csv"), create_table(header, rows, 0)).unwrap();
         assert!(import_directory(&directory, format).is_err(), "a command prints the syntax of the exports");
-        std::fs::write(directory.with_extension(TYPED_SOURCE_EXTENSION), "").unwrap();
+        std::fs::write(directory.with_extension(TYPED_SOURCE_EXTENSION), "wert").unwrap();
         assert_eq!(import_directory(&directory, format), Ok(vec![900.5]), "{header}");
     }
+}
+
+fn import_typed_rows(header: &str, row: &str, text_names: &str, format: &str) -> Result<Vec<f32>, String> {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join(FETCH_DIRECTORY).join("source");
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(directory.join("2024-02-01_2024-02-02.csv"), create_table(header, row, 0)).unwrap();
+    std::fs::write(directory.with_extension(TYPED_SOURCE_EXTENSION), text_names).unwrap();
+    import_directory(&directory, format)
+}
+
+#[test]
+fn decimal_comma_applies_to_the_text_columns_of_a_typed_source() {
+    for (cell, text_names, expected) in
+        [("4.104", "load", 4104.0), ("4.104", "", 4.104), ("4.104", "setpoint", 4.104), ("410.4", "load", 410.4)]
+    {
+        let row = format!("TIME,{cell},80,-INDEX");
+        let loads = import_typed_rows("timestamp,load,setpoint,reward", &row, text_names, "decimal_mark = ','");
+        assert_eq!(loads, Ok(vec![expected]), "{cell} {text_names}");
+    }
+}
+
+#[test]
+fn typed_source_without_the_quality_column_is_refused_if_another_column_may_hold_the_quality() {
+    let format = "quality_column = 'Status'\ngood_quality = ['Good']";
+    let result = import_typed_rows("timestamp,load,setpoint,reward,flag", "TIME,900,80,-INDEX,Bad", "", format);
+    let error = result.unwrap_err();
+    assert!(error.contains("format.quality_column") && error.contains("flag"), "{error}");
 }
 
 #[test]

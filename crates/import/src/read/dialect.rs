@@ -91,10 +91,22 @@ impl Dialect {
             self.decimal_mark.or_else(|| find_decimal_mark(batch, &list_shared_columns(batch, settings)));
     }
 
+    /// Sets the mark of a typed source at a site with decimal commas. Returns true if a cell in the columns with
+    /// `text_names` has decided. The comma applies to those unless they rule it out, so `4.104` is 4104.
+    fn select_typed_mark(&mut self, batch: &Batch, text_names: &[String], settings: &Settings) -> bool {
+        let mut columns = list_shared_columns(batch, settings);
+        columns.retain(|&column| text_names.contains(&crate::normalize_name(&batch.layout.names[column])));
+        let mut cells = columns.iter().flat_map(|&column| list_text_cells(batch, column));
+        let has_mark = cells.any(|cell| cell.contains(['.', ',']) && Readings::parse_cell(cell).is_some());
+        let default_mark = if has_mark { DecimalMark::Comma } else { DecimalMark::Point };
+        self.decimal_mark = find_decimal_mark(batch, &columns).or(Some(default_mark));
+        has_mark || columns.is_empty()
+    }
+
     fn sample_source(source: Source, settings: &Settings) -> Result<Sample, ImportError> {
         let mut dialect = Self::new(source.get_format(settings), source.delimiter);
         // Only a text column of a typed source can have the decimal comma of the site's exports.
-        let may_differ = source.is_typed && dialect.decimal_mark == Some(DecimalMark::Comma);
+        let mut text_names = source.text_column_names.filter(|_| dialect.decimal_mark == Some(DecimalMark::Comma));
         let (mut names, mut has_point, mut has_comma) = (Vec::new(), false, false);
         for batch in source.batches {
             let batch = batch?;
@@ -109,6 +121,7 @@ impl Dialect {
             }
             dialect.date_order = dialect.date_order.or_else(|| dates.iter().find_map(|cell| find_date_order(cell)));
             dialect.detect_decimal_mark(&batch, settings);
+            text_names.take_if(|names| dialect.select_typed_mark(&batch, names, settings));
             names.clone_from(&batch.layout.names);
             let cells =
                 list_shared_columns(&batch, settings).into_iter().flat_map(|column| list_text_cells(&batch, column));
@@ -119,13 +132,10 @@ impl Dialect {
             let has_text_values =
                 batch.layout.list_value_columns().iter().any(|&column| batch.find_text(column).is_some());
             let needs_order = dialect.date_order.is_none() && dates.iter().any(|cell| SLASHED_DATE.is_match(cell));
-            let needs_mark = dialect.decimal_mark.is_none() || may_differ && !has_point && !has_comma;
+            let needs_mark = dialect.decimal_mark.is_none() || text_names.is_some();
             if !(needs_order || has_text_values && needs_mark) {
                 break;
             }
-        }
-        if may_differ && !has_comma {
-            dialect.decimal_mark = Some(DecimalMark::Point);
         }
         Ok(Sample { dialect, names, has_point, has_comma })
     }

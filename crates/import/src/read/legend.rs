@@ -16,6 +16,8 @@ use crate::units::{Conversion, StatedUnit, find_conversion, find_quantity, is_kn
 
 /// These characters separate the phrases of a cell.
 const PUNCTUATION: [char; 17] = [',', ';', ':', '=', '|', '\t', '#', '"', '\'', '(', ')', '[', ']', '{', '}', '<', '>'];
+/// These characters may end a tag in its line.
+const TAG_SEPARATORS: [char; 3] = [',', ';', '('];
 /// The longest name that is found within a sentence.
 const MAX_NAME_WORD_COUNT: usize = 4;
 
@@ -44,48 +46,105 @@ pub(crate) fn rank_tag_label(name: &str) -> Option<usize> {
     find_label(name).or_else(|| Some(TAG_LABELS.len() + find_id()?))
 }
 
+/// The tag that a line above the table gives a column.
+#[derive(Clone)]
+pub(crate) struct LegendTag {
+    /// It must be the same in each file of the column.
+    pub identity: String,
+    /// The column's name, if the legend names one of the configured tags.
+    pub column_name: Option<String>,
+}
+
+fn rank_configured_tag(name: &str, settings: &Settings) -> Option<usize> {
+    let name = ColumnName::new(name);
+    settings.tags.iter().filter_map(|tag| name.rank_match(&tag.tag, &normalize_name(&tag.tag))).min()
+}
+
 /// Returns for each of `names` the tag that a line above the table gives it, or nothing if none has one.
-pub(crate) fn read_legend_tags(rows: &[Vec<String>], names: &[String]) -> Vec<Option<String>> {
-    Some(read_numbered_tags(rows, names))
+pub(crate) fn read_legend_tags(rows: &[Vec<String>], names: &[String], settings: &Settings) -> Vec<Option<LegendTag>> {
+    let create_tag = |identity: String| LegendTag {
+        column_name: rank_configured_tag(&identity, settings).map(|_| identity.clone()),
+        identity,
+    };
+    Some(Vec::from_iter(read_numbered_tags(rows, names).into_iter().map(|tag| tag.map(create_tag))))
         .filter(|tags| !tags.is_empty())
-        .or_else(|| read_file_tag(rows, names))
+        .or_else(|| read_file_tag(rows, names, settings))
         .unwrap_or_default()
 }
 
-/// Returns `text` up to its first phrase that describes the file: a period, a number of samples or a unit. Any other
-/// phrase belongs to the tag, as in `Load (boiler 1)`.
-fn strip_file_details(text: &str) -> &str {
-    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-        let date = r"\b(?:(?:19|20)\d\d[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d\d(?:\d\d)?\b|\d\d?:\d\d\b)";
+/// Returns `text` without what describes the file: times, intervals, numbers of samples and units. All other words stay, since they
+/// may tell two points apart, as in `Load (kW), boiler 1`.
+fn strip_file_details(text: &str) -> String {
+    static PATTERNS: LazyLock<[Regex; 5]> = LazyLock::new(|| {
+        let (year, day) = (r"(?:19|20)\d\d", r"\d\d?(?:st|nd|rd|th|\.)?");
+        let month = r"(?:jan|feb|m[aä]r|apr|ma[yij]|jun|jul|aug|sep|o[ck]t|nov|de[cz])\w*\.?";
+        let clock = r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m|z|[+-]\d\d:?\d\d)?";
+        let dates = [
+            format!(r"{year}[-/.]w?\d\d?(?:[-/.]\d\d?)?|{year}[01]\d[0-3]\d"),
+            // `1.1.11` may be a bus address.
+            format!(r"\d\d?[-/.]\d\d?[-/.]{year}|\d\d[-.]\d\d[-.]\d\d|\d\d?/\d\d?/\d\d"),
+            format!(r"(?:{day}[ -])?{month}(?:[ -]{day},?)?[ -]{year}|week \d\d?"),
+        ];
+        let (weekday, date) = (r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? ", dates.join("|"));
         let noun = r"(?:samples?|values?|rows?|points|records?|readings?|entries|events?|count)";
-        Regex::new(&format!(r"(?i){date}|\d\s*(?:\w+ )?{noun}\b|\b(?:{noun}|n)\s*[:=]\s*\d")).expect("it is valid")
+        let count = r"\d+(?:[,.' ]\d{3})*";
+        [
+            format!(r"\b(?:(?:{weekday})?(?:{date})(?:[t_](?:{clock}|\d{{4,6}}z?))?|{clock})\b"),
+            format!(r"\b{count} (?:samples|rows|records|entries)\b|\b\d+[ -]?(?:s|min|h)\w* (?:average|avg|mean)\b"),
+            format!(
+                r"(?<start>[,;(])[\s:-]*(?:total |with )?{count}\s*(?:\w+ )?{noun}\b|\b(?:{noun}|n)\s*[:=]\s*{count}"
+            ),
+            r"\s*\([\s,;-]*\)|[\s,;-]+$".into(),
+            r"[\s,;]+(?<start>[,;)])".into(),
+        ]
+        .map(|pattern| Regex::new(&format!("(?i){pattern}")).expect("it is valid"))
     });
-    let is_detail = |index: &usize| {
-        let phrase = text[index + 1..].split([',', ';', '(', ')']).next().unwrap_or_default().trim();
-        phrase.is_empty() || is_known_unit(phrase) || PATTERN.is_match(phrase)
+    let start = text.match_indices(TAG_SEPARATORS).map(|(index, _)| index).find(|index| *index > 0);
+    let (name, details) = text.split_at(text[..start.unwrap_or(text.len())].trim_end().len());
+    let strip_unit_phrase = |part| {
+        let phrase = str::trim_end_matches(part, [',', ';', '(', ')']);
+        if is_known_unit(phrase.trim()) { &part[phrase.len()..] } else { part }
     };
-    let mut starts = text.match_indices([',', ';', '(']).map(|(index, _)| index).filter(|index| *index > 0);
-    text[..starts.find(is_detail).unwrap_or(text.len())].trim_end()
+    let details = String::from_iter(details.split_inclusive([',', ';', '(', ')']).map(strip_unit_phrase));
+    name.to_owned() + &PATTERNS.iter().fold(details, |text, pattern| pattern.replace_all(&text, "$start").into())
 }
 
 /// Reads a line such as `Point name:,HX1.OUTDOOR` of a file with one tag. The tag keeps the column's unit.
-fn read_file_tag(rows: &[Vec<String>], names: &[String]) -> Option<Vec<Option<String>>> {
+///
+/// A configured tag may be the line's text up to a separator. The rest is then part of [`LegendTag::identity`].
+fn read_file_tag(rows: &[Vec<String>], names: &[String], settings: &Settings) -> Option<Vec<Option<LegendTag>>> {
     let find_tag = |row: &Vec<String>| {
         let mut cells = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty());
         let first_cell = cells.next()?;
         let (label, text) = first_cell.split_once([':', '=']).unwrap_or((first_cell, ""));
         let label = normalize_name(label.trim_start_matches('#'));
         let text = Some(text.trim()).filter(|text| !text.is_empty()).or_else(|| cells.next())?;
-        let tag = strip_file_details(text);
-        Some((rank_tag_label(&label).filter(|_| !VAGUE_LABELS.contains(&label.as_str()))?, tag.to_owned()))
+        Some((rank_tag_label(&label).filter(|_| !VAGUE_LABELS.contains(&label.as_str()))?, text.to_owned()))
     };
     let mut tags = Vec::from_iter(rows.iter().filter_map(find_tag));
     tags.sort();
-    let (_, tag) = tags.first().filter(|first| tags.get(1).is_none_or(|second| second.0 > first.0))?;
-    let mut names = Some(names.to_vec())
-        .filter(|names| names.iter().all(|name| rank_tag_label(&normalize_name(name)).is_none()))?;
-    let column = rename_value_column(&mut names, "value", tag)?;
-    Some(names.into_iter().enumerate().map(|(index, name)| (index == column).then_some(name)).collect())
+    let (_, text) = tags.first().filter(|first| tags.get(1).is_none_or(|second| second.0 > first.0))?;
+    if names.iter().any(|name| rank_tag_label(&normalize_name(name)).is_some()) {
+        return None;
+    }
+    let rename_column = |tag: &str| {
+        let mut names = names.to_vec();
+        rename_value_column(&mut names, "value", tag).map(|column| (column, names.swap_remove(column)))
+    };
+    let stripped_text = strip_file_details(text);
+    let (column, identity) = rename_column(&stripped_text)?;
+    let is_exact_tag = |text: &&str| rank_configured_tag(text, settings).is_some_and(|rank| rank < 2);
+    // A last bracket without details may hold an unknown unit, which import must question.
+    let is_tag = |text: &&str| {
+        is_exact_tag(text) || rank_configured_tag(text, settings).is_some() && strip_file_details(text) == *text
+    };
+    let prefixes = text.rmatch_indices(TAG_SEPARATORS).map(|(index, _)| text[..index].trim_end());
+    let tag = [text.as_str(), &stripped_text].into_iter().find(is_exact_tag);
+    let tag = tag.or_else(|| [text.as_str()].into_iter().chain(prefixes).find(is_tag));
+    let column_name = tag.and_then(rename_column).map(|(_, name)| name);
+    let mut tags = vec![None; names.len()];
+    tags[column] = Some(LegendTag { identity, column_name });
+    Some(tags)
 }
 
 /// Returns for each of `names` the tag that a line such as `Point_1:,HX1.OUTDOOR` gives it, or nothing if none has one.

@@ -79,7 +79,7 @@ impl ParquetFile {
         Ok(Source {
             label,
             is_recorded: false,
-            is_typed: false,
+            text_column_names: None,
             is_sheet: false,
             delimiter: b',',
             batches: Box::new(batches),

@@ -152,8 +152,8 @@ pub(crate) struct Source<'a> {
     pub label: FileLabel,
     /// Whether it starts with [`crate::RECORDED_LOG_PREAMBLE`].
     pub is_recorded: bool,
-    /// See [`crate::TYPED_SOURCE_EXTENSION`].
-    pub is_typed: bool,
+    /// The normalized names from the file with [`crate::TYPED_SOURCE_EXTENSION`], if the source has one.
+    pub text_column_names: Option<Vec<String>>,
     pub is_sheet: bool,
     /// A comma for formats that have no delimiter.
     pub delimiter: u8,

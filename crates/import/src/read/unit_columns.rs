@@ -14,7 +14,7 @@ use crate::units::{StatedUnit, find_conversion, is_known_unit};
 const MAX_DISTINCT_COUNT: usize = 256;
 
 /// The keys of a JSON object that describes its parent, and not another quantity.
-const ATTRIBUTE_KEYS: [&str; 4] = ["attributes", "meta", "metadata", "properties"];
+const ATTRIBUTE_KEYS: [&str; 5] = ["attributes", "meta", "metadata", "properties", "new_state"];
 
 /// Returns the outermost unit in a JSON object such as `{"unit_of_measurement": "°F"}`. An escaped degree sign is left out.
 fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
@@ -23,21 +23,30 @@ fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
         Regex::new(&format!(r#"(?i)"(?:{keys})(?:_?of_?measure(?:ment)?)?"\s*:\s*"(?:\\u00b0)?([^"]+)""#))
             .expect("it is valid")
     });
-    // Returns the offsets of the objects that contain the byte at `start`.
-    let list_objects = |start: usize| {
-        let mut offsets = Vec::new();
-        for (offset, brace) in cell[..start].match_indices(['{', '}']) {
-            if brace == "{" { offsets.push(offset) } else { _ = offsets.pop() }
+    // Returns the offsets of the objects and arrays that contain the byte at `start`.
+    let list_containers = |start: usize| {
+        let (mut offsets, mut is_quoted, mut bytes) = (Vec::new(), false, cell[..start].bytes().enumerate());
+        while let Some((offset, byte)) = bytes.next() {
+            match byte {
+                b'\\' => _ = bytes.next(),
+                b'"' => is_quoted ^= true,
+                b'{' | b'[' if !is_quoted => offsets.push(offset),
+                b'}' | b']' if !is_quoted => _ = offsets.pop(),
+                _ => {}
+            }
         }
         offsets
+    };
+    let is_attribute_object = |&offset: &usize| {
+        let key = cell[..offset].rsplit('"').nth(1);
+        cell[offset..].starts_with('{') && key.is_none_or(|key| ATTRIBUTE_KEYS.contains(&key.to_lowercase().as_str()))
     };
     let symbols =
         PATTERN.captures_iter(Some(cell).filter(|cell| cell.starts_with('{'))?).filter_map(|captures| captures.get(1));
     let rank_symbol = |symbol: regex::Match| {
-        let offsets = list_objects(symbol.start());
-        let key = offsets.last().and_then(|&offset| cell[..offset].rsplit('"').nth(1));
-        // Any other nested object may describe another quantity.
-        (key.is_some_and(|key| !ATTRIBUTE_KEYS.contains(&key.to_lowercase().as_str())), offsets.len())
+        let offsets = list_containers(symbol.start());
+        // Any other container on the path may describe another quantity.
+        (!offsets.iter().all(is_attribute_object), offsets.len())
     };
     let symbol = symbols.min_by_key(|symbol| rank_symbol(*symbol))?;
     Some(StatedUnit { is_certain: !rank_symbol(symbol).0, ..StatedUnit::from_cell(symbol.as_str())? })

@@ -6,6 +6,6 @@ Case: `export-syntax-applies-to-fetched-rows`. **Found by** a tester of the clie
 
 **Cause.** All of `[format]` applied to the files that Pessimist prints for PostgreSQL and OPC UA.
 
-**Fix.** An empty file, `fetched/ID.typed`, marks such a source. Its files are UTF-8, a key that names a column applies only if the header has it, and a decimal comma only if the values have one. A preamble in each file would not have covered the stored ones, and ignoring all keys would have broken a query that needs `quality_column`.
+**Fix.** A file, `fetched/ID.typed`, marks such a source. Its files are UTF-8, a key that names a column applies only if the header has it, and a decimal comma only if the values have one. A preamble in each file would not have covered the stored ones, and ignoring all keys would have broken a query that needs `quality_column`.
 
 **Test.** `typed_source_needs_only_those_settings_of_the_exports_that_fit_its_rows`, and `test_decimal_mark_of_the_exports_does_not_apply_to_fetched_rows`.

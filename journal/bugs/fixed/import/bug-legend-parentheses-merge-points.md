@@ -6,6 +6,6 @@ Case: `legend-parentheses-merge-points`. **Found by** a tester of the fixes, as 
 
 **Cause.** A legend's tag ended at its first parenthesis, comma or semicolon.
 
-**Fix.** It ends only before a date, a number of samples or a unit.
+**Fix.** Only a time, a number of samples or a unit is [no part of it](bug-legend-details-refuse-log.md).
 
 **Test.** `points_that_differ_after_a_parenthesis_or_a_comma_are_never_merged`.

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use arrow_array::ArrayRef;
 use arrow_array::builder::StringBuilder;
 
-use crate::files::is_from_typed_source;
+use crate::files::read_text_column_names;
 use crate::read::container::DocumentName;
-use crate::read::layout::{ColumnName, Layout, LayoutError, normalize_name};
+use crate::read::layout::{ColumnName, Layout, LayoutError, describe_names, normalize_name};
 use crate::read::legend::{list_foreign_units, read_legend_tags, read_numbered_tags};
 use crate::read::lost_updates::DamagedRow;
 use crate::read::number::is_number;
@@ -24,7 +24,7 @@ use crate::read::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEnco
 use crate::read::timestamp::{has_clock_time, resembles_timestamp};
 use crate::settings::Settings;
 use crate::units::is_unit_cell;
-use crate::{ImportError, LogFormat, RECORDED_LOG_PREAMBLE};
+use crate::{ImportError, ImportErrorKind, LogFormat, RECORDED_LOG_PREAMBLE};
 
 /// The last line that can be the header. A legend before it may have a line for each of thousands of tags.
 pub(crate) const MAX_HEADER_LINE: u64 = 10_000;
@@ -93,7 +93,8 @@ impl<'a> CsvSource<'a> {
         let label =
             FileLabel { name: name.path.clone(), position_noun: if kind == TextKind::Sheet { "row" } else { "line" } };
         let mut start = Vec::new();
-        let is_typed = is_from_typed_source(&name.path);
+        let text_column_names = read_text_column_names(&name.path);
+        let is_typed = text_column_names.is_some();
         let start_bytes = if is_typed { MAX_LINE_BYTES as u64 } else { 64 };
         (&mut input).take(start_bytes).read_to_end(&mut start).map_err(|cause| label.create_read_error(cause))?;
         let is_recorded = start.starts_with(RECORDED_LOG_PREAMBLE.as_bytes());
@@ -107,14 +108,34 @@ impl<'a> CsvSource<'a> {
         let input = BufReader::new(Cursor::new(start).chain(input));
         let lines = LineReader::new(input, encoding).map_err(|cause| label.create_read_error(cause))?;
         let source = Self::read_header(lines, kind, (&label, &name.stem), settings, format)?;
+        if let Some(key) = settings.format.quality_column.as_ref().filter(|_| is_typed) {
+            source.check_omitted_quality(key)?;
+        }
         Ok(Source {
             label,
             is_recorded,
-            is_typed,
+            text_column_names,
             is_sheet: kind == TextKind::Sheet,
             delimiter: source.get_delimiter(),
             batches: Box::new(source),
         })
+    }
+
+    /// Fails if the `quality_column` named `key` was omitted, although an unused column may hold the quality.
+    fn check_omitted_quality(&self, key: &str) -> Result<(), ImportError> {
+        let used_columns = self.layout.list_used_columns();
+        let unused_names = self.layout.names.iter().zip(0..).filter(|(_, column)| !used_columns.contains(column));
+        let unused_names = Vec::from_iter(unused_names.map(|(name, _)| name.clone()));
+        if self.format.quality_column.is_some() || unused_names.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "{}: format.quality_column is {key:?}, which the rows lack, but the quality may be in {}. Give the quality \
+             that name in source.query, or select only the task's columns",
+            self.label.name,
+            describe_names(&unused_names)
+        );
+        Err(ImportError::new(ImportErrorKind::MissingColumn, message))
     }
 
     pub fn read_header(
@@ -471,7 +492,8 @@ fn parse_header(
         let split_line =
             |text: &String| if legend_record.split_text(text) { legend_record.list_names() } else { Vec::new() };
         let rows: Vec<_> = preamble.iter().filter(|_| has_timestamp).map(split_line).collect();
-        let legend_tags = read_legend_tags(&rows, &names);
+        let tags = read_legend_tags(&rows, &names, settings);
+        let legend_tags = Vec::from_iter(tags.iter().map(|tag| Some(tag.as_ref()?.identity.clone())));
         // A file's name may state the unit of its one tag, so it comes before the tag in a legend.
         if !legend_tags.is_empty()
             && read_numbered_tags(&rows, &names).is_empty()
@@ -479,9 +501,8 @@ fn parse_header(
         {
             return Ok((Layout { legend_tags, ..layout }, record));
         }
-        for (name, tag) in names.iter_mut().zip(&legend_tags) {
-            let is_configured = |tag: &&String| settings.tags.iter().any(|other| is_named(tag, &other.tag));
-            tag.iter().filter(is_configured).for_each(|tag| name.clone_from(tag));
+        for (name, tag) in names.iter_mut().zip(tags) {
+            tag.and_then(|tag| tag.column_name).into_iter().for_each(|column_name| *name = column_name);
         }
         match Layout::from_file_header(names, lines.line, stem, settings, format) {
             Ok(layout) => return Ok((Layout { legend_tags, ..layout }, record)),
