@@ -173,6 +173,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [clamping-residual-selects-a-row](bugs/open/bug-clamping-residual-selects-a-row.md): The difference from a clamped column can select a row
+- [corrected-unit-is-ignored](bugs/open/bug-corrected-unit-is-ignored.md): A corrected unit needs a setting
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [far-shifted-quarter-without-roles](bugs/open/bug-far-shifted-quarter-without-roles.md): A quarter that logs its setpoints far too low can ruin the shared policy
@@ -180,7 +181,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
+- [kept-value-gets-new-quality](bugs/open/bug-kept-value-gets-new-quality.md): A stored value that the response lacks gets the response's quality
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
+- [offset-conversion-needs-approval](bugs/open/bug-offset-conversion-needs-approval.md): The mean of a unit conversion with an offset needs approval
 - [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): A seasonal price at two steps needs approval
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
@@ -548,10 +551,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [constraint-effects-extract-rows](bugs/fixed/site/bug-constraint-effects-extract-rows.md): The ratio of two constraints' effects gave a row's value
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
 - [control-keeps-replaced-reward-column](bugs/fixed/site/bug-control-keeps-replaced-reward-column.md): `control --task` ignored a changed reward column
+- [converted-row-conflicts-with-itself](bugs/fixed/site/bug-converted-row-conflicts-with-itself.md): After a unit conversion, a row with a null conflicted with its own copy
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
-- [corrected-unit-is-ignored](bugs/fixed/site/bug-corrected-unit-is-ignored.md): A corrected unit never replaced the stored one
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
 - [cut-response-overwrites-value](bugs/fixed/site/bug-cut-response-overwrites-value.md): A response that ended within a number changed a stored value
 - [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
@@ -576,6 +579,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [full-disk-loses-replica-addresses](bugs/fixed/site/bug-full-disk-loses-replica-addresses.md): Addresses that arrived on a full disk were never stored
 - [future-rows-hide-old-log](bugs/fixed/site/bug-future-rows-hide-old-log.md): Two rows with a future date hid an old log
 - [future-rows-hide-violation-alarm](bugs/fixed/site/bug-future-rows-hide-violation-alarm.md): Rows that were dated in the future turned off two alarms
+- [header-without-unit-erases-stored-unit](bugs/fixed/site/bug-header-without-unit-erases-stored-unit.md): A header that stopped stating a unit erased that of the stored rows
 - [held-policy-ignores-retracted-meter-verified](bugs/fixed/site/bug-held-policy-ignores-retracted-meter-verified.md): A held policy acted after `meter_verified` was retracted
 - [hold-on-full-disk-lifts-veto](bugs/fixed/site/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto
 - [honest-plant-counts-as-opposed](bugs/fixed/site/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed
@@ -584,6 +588,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [inch-marks-lose-stored-rows](bugs/fixed/site/bug-inch-marks-lose-stored-rows.md): Two inch marks joined the rows between them
 - [interrupted-fetch-skips-partial-day](bugs/fixed/site/bug-interrupted-fetch-skips-partial-day.md): An interrupted fetch left the last stored day incomplete
 - [kept-file-conflicts-with-correction](bugs/fixed/site/bug-kept-file-conflicts-with-correction.md): A file that could not be merged kept superseded rows
+- [kept-value-gets-new-unit](bugs/fixed/site/bug-kept-value-gets-new-unit.md): A stored value that the response lacked got the response's unit
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
 - [later-cost-column-is-uploaded](bugs/fixed/site/bug-later-cost-column-is-uploaded.md): A cost column that a later task introduced was uploaded
@@ -630,6 +635,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [pooler-read-only-leak](bugs/fixed/site/bug-pooler-read-only-leak.md): A fetch through PgBouncer made other clients' connections read-only
 - [prepared-setpoint-stops-control](bugs/fixed/site/bug-prepared-setpoint-stops-control.md): `control` refused to start with the next task's output
 - [prepared-task-suspends-control](bugs/fixed/site/bug-prepared-task-suspends-control.md): Preparing a task suspended a running `control`
+- [present-unit-relabels-stored-rows](bugs/fixed/site/bug-present-unit-relabels-stored-rows.md): A source that prints each tag's present unit relabelled the stored readings
+- [quality-column-silently-ignored](bugs/fixed/site/bug-quality-column-silently-ignored.md): A typed source's bad readings were imported if its quality column had another name
 - [query-bounds-before-midnight](bugs/fixed/site/bug-query-bounds-before-midnight.md): A query that builds a grid from `$1` found no rows
 - [read-error-deletes-held-policy](bugs/fixed/site/bug-read-error-deletes-held-policy.md): A read error on `state.json` deleted a held policy
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
@@ -645,6 +652,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [renamed-column-drops-new-rows](bugs/fixed/site/bug-renamed-column-drops-new-rows.md): A respelled column lost the period's new rows
 - [repaired-plant-keeps-veto-under-changed-task](bugs/fixed/site/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task
 - [replaced-key-survives-rotation](bugs/fixed/site/bug-replaced-key-survives-rotation.md): After a rotation, a replaced PC kept its policy although no withdrawal could reach it
+- [replaced-metadata-column-blocks-corrections](bugs/fixed/site/bug-replaced-metadata-column-blocks-corrections.md): After a long table replaced an unused column, a correction stopped the site
 - [report-reaches-next-restore](bugs/fixed/site/bug-report-reaches-next-restore.md): A site's report to one restore ended the next one's wait for it
 - [report-shows-unsent-health](bugs/fixed/site/bug-report-shows-unsent-health.md): The report of `local` showed figures that the plants had not sent
 - [reports-fixed-in-0-3-0](bugs/fixed/site/bug-reports-fixed-in-0-3-0.md): False reports and overloads that 0.3.0 had already fixed
@@ -682,10 +690,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [steady-sensor-declines-every-row](bugs/fixed/site/bug-steady-sensor-declines-every-row.md): A plant whose sensor rarely changes got no advice
 - [stolen-key-withdraws-site-for-good](bugs/fixed/site/bug-stolen-key-withdraws-site-for-good.md): One poll with a stolen key withdrew a site's policy for good
 - [stolen-pending-key-survives-enrolment](bugs/fixed/site/bug-stolen-pending-key-survives-enrolment.md): A stolen copy of a site had the key of its next enrolment
+- [superseding-inbox-file-stops-site](bugs/fixed/site/bug-superseding-inbox-file-stops-site.md): Moving an inbox's file over its earlier export stopped the site
 - [task-change-redates-earlier-rows](bugs/fixed/site/bug-task-change-redates-earlier-rows.md): A task change gave earlier JSON rows the current time
 - [task-change-restores-old-held-value](bugs/fixed/site/bug-task-change-restores-old-held-value.md): A task change restored an old held value
 - [task-extracts-single-rows](bugs/fixed/site/bug-task-extracts-single-rows.md): A task's expressions made a site upload exact rows
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
+- [text-thousands-read-as-decimals](bugs/fixed/site/bug-text-thousands-read-as-decimals.md): A typed source's text with thousands separators was read 1,000 times too small
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
 - [two-labels-lose-stored-rows](bugs/fixed/site/bug-two-labels-lose-stored-rows.md): Retention deleted stored rows of a table with a date, a time and a tag
@@ -748,9 +758,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [jitter-loses-transitions](bugs/fixed/import/bug-jitter-loses-transitions.md): A fine log with jitter lost transitions
 - [late-held-violation-ignored](bugs/fixed/import/bug-late-held-violation-ignored.md): A live feed ignored the violations in late lines
 - [legend-changes-in-tag-file](bugs/fixed/import/bug-legend-changes-in-tag-file.md): A file with one tag was imported although its legend named another point
+- [legend-details-refuse-log](bugs/fixed/import/bug-legend-details-refuse-log.md): A legend's sample count, period or description became part of its tag
 - [legend-line-with-dates-refuses-log](bugs/fixed/import/bug-legend-line-with-dates-refuses-log.md): A date on the tag's line refused the log
 - [legend-parentheses-merge-points](bugs/fixed/import/bug-legend-parentheses-merge-points.md): Points that differ only in parentheses were merged
 - [legend-tag-hides-file-name-unit](bugs/fixed/import/bug-legend-tag-hides-file-name-unit.md): A tag line hid the unit in the file's name
+- [legend-unit-hides-point-name](bugs/fixed/import/bug-legend-unit-hides-point-name.md): Points that differ after a unit were merged
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [like-copies-plant-facts](bugs/fixed/import/bug-like-copies-plant-facts.md): `init --like` copied one plant's statements to all others
 - [like-refuses-header-units](bugs/fixed/import/bug-like-refuses-header-units.md): `init --like` refused exports whose header states units
@@ -773,6 +785,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [on-change-log-memory](bugs/fixed/import/bug-on-change-log-memory.md): A long log of values stored on change aborted the import
 - [on-change-setpoint-delays-every-answer](bugs/fixed/import/bug-on-change-setpoint-delays-every-answer.md): A setpoint that is sent on change delays the answers
 - [optional-tag-drops-history](bugs/fixed/import/bug-optional-tag-drops-history.md): Recording an optional tag dropped the history
+- [other-quantity-json-unit-converts-value](bugs/fixed/import/bug-other-quantity-json-unit-converts-value.md): Another quantity's unit in a JSON cell converted the value
 - [overlapping-feed-hides-loss](bugs/fixed/import/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor
 - [partial-reward-sum-hides-loss](bugs/fixed/import/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss
 - [point-id-line-hides-legend-change](bugs/fixed/import/bug-point-id-line-hides-legend-change.md): A second label hid a changed point
@@ -786,6 +799,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [renamed-series-column-breaks-derivation](bugs/fixed/import/bug-renamed-series-column-breaks-derivation.md): A renamed series column stops the derivation
 - [repeated-meter-failures-count-as-rests](bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures counted as rests
 - [repeated-row-in-autumn-hour-misdated](bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late
+- [rescaled-column-keeps-stored-contract](bugs/fixed/import/bug-rescaled-column-keeps-stored-contract.md): A rescaled column that also rests at 0 kept its stored contract
 - [restart-widens-shared-columns](bugs/fixed/import/bug-restart-widens-shared-columns.md): The agent's own restart on a partly written site.toml widened `shared_columns`
 - [resting-constraint-declined](bugs/fixed/import/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen
 - [rollback-across-tasks-vetoes-every-plant](bugs/fixed/import/bug-rollback-across-tasks-vetoes-every-plant.md): A rollback to a release with another reward made every plant refuse it
@@ -941,6 +955,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-backup-refused-after-advise-start](bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md): A site's backup just after the start of `advise --live` made all later ones fail
 - [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
 - [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks
+- [slow-meter-loses-shadow-fault](bugs/fixed/supervisor/bug-slow-meter-loses-shadow-fault.md): Real advice forgot a stuck meter that shadow mode had found
 - [slow-network-biases-savings](bugs/fixed/supervisor/bug-slow-network-biases-savings.md): A network that settles slowly biased the measured saving (J21)
 - [small-offsets-exceed-violation-budget](bugs/fixed/supervisor/bug-small-offsets-exceed-violation-budget.md): A trial's violations exceeded the budget if small offsets caused them
 - [soft-sensor-hides-violation](bugs/fixed/supervisor/bug-soft-sensor-hides-violation.md): A soft sensor hides a violation

@@ -51,7 +51,10 @@ impl<'a> CellMerger<'a> {
         }));
         for &column in self.unit_columns.iter().filter(|&&column| column < self.received_count && !is_equal(column)) {
             let units = [stored[column], cells[column]].map(trim_cell);
-            if !is_converted && has_restored_number {
+            if units.into_iter().any(is_number) {
+                // A column such as `active_units` has readings.
+                continue;
+            } else if !is_converted && has_restored_number {
                 // The unit may be that of the restored number or of a received one, so all readings stay as stored.
                 kept_columns.extend(readings().chain([column]));
             } else if is_null(units[0]) {

@@ -58,6 +58,8 @@ fn value_that_the_response_lacks_keeps_its_stored_unit() {
     for corrects_units in SETTINGS {
         let (stored, received) = (["@,a,1.5,l/s", "@,a,2.5,l/s"], ["@,a,,m3/h", "@,a,9.0,m3/h"]);
         check_merge(LONG_HEADER, [&stored, &received, &[stored[0], received[1]]], corrects_units, false);
+        let rows: [&[&str]; 3] = [&["@,1.5,2", "@,2.5,2"], &["@,,3", "@,2.5,2"], &["@,1.5,3", "@,2.5,2"]];
+        check_merge("time,a,active_units", rows, corrects_units, false);
         // The restored number is not the one that the unit describes.
         let (stored, received) = (["@,1.5,l/s,7", "@,2.5,l/s,8"], ["@,5.4,m3/h,", "@,9.0,m3/h,8"]);
         check_merge("time,a,a_unit,b", [&stored, &received, &[stored[0], received[1]]], corrects_units, false);
