@@ -6,18 +6,18 @@ import http.client
 import json
 import ssl
 
-from deployment import SITES, Deployment
+from deployment import Deployment
 
 from tools.harness.cluster import wait_until
 from tools.harness.https import create_tls_context, send_request
 
-DESCRIPTOR_LIMIT = 200
+DESCRIPTOR_LIMIT = 600
 # One site's key may have 64.
 CONNECTIONS_PER_SITE = 60
 
 
 def test_new_connection_ends_the_oldest_long_poll_of_a_site(cluster: Deployment) -> None:
-    names = [*SITES, "fourth"]
+    names = [f"site-{index}" for index in range(DESCRIPTOR_LIMIT // CONNECTIONS_PER_SITE)]
     for name in names:
         cluster.prepare_site(name)
         cluster.enrol_site(name).check_returncode()

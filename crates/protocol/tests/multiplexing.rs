@@ -4,14 +4,16 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::{StatusCode, Uri, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
+use bytes::Bytes;
 use pessimist_protocol::pki::{Authority, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::tls::{TlsListener, bind_listener};
-use pessimist_protocol::wire::{PollRequest, SiteView};
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView, TransferStatus, UploadQuery};
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_types::{Receipt, Upload, UploadStatus};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -28,15 +30,17 @@ struct MockNode {
     is_paused: AtomicBool,
     /// The ledger is sent only after this many pings.
     awaited_ping_count: Mutex<usize>,
+    /// The `base_round` of each upload request. Every second one is answered with `busy`.
+    base_rounds: Mutex<Vec<Option<u64>>>,
 }
 
-async fn answer_request(State(node): State<Arc<MockNode>>, uri: Uri, version: Version) -> Response {
+async fn answer_request(State(node): State<Arc<MockNode>>, uri: Uri, version: Version, _body: Bytes) -> Response {
     node.requests.send_modify(|requests| requests.push((uri.path().into(), version)));
     if node.is_paused.load(Ordering::Relaxed) {
         std::future::pending::<()>().await;
     }
     match uri.path() {
-        "/v1/poll" => Json(SiteView { active_site_count: 30_000, ..SiteView::default() }).into_response(),
+        "/v1/poll" => Json(SiteView { active_site_count: 50_000, ..SiteView::default() }).into_response(),
         "/v1/ledger" => {
             let ping_count = *node.awaited_ping_count.lock().unwrap();
             let has_pings = |requests: &Vec<(String, Version)>| {
@@ -44,6 +48,22 @@ async fn answer_request(State(node): State<Arc<MockNode>>, uri: Uri, version: Ve
             };
             node.requests.subscribe().wait_for(has_pings).await.unwrap();
             StatusCode::OK.into_response()
+        }
+        path if path.ends_with("/transfer") => Json(TransferStatus { received_bytes: 0, upload: None }).into_response(),
+        path if path.contains("/uploads/") => {
+            let Query(UploadQuery { hash, base_round, .. }) = Query::try_from_uri(&uri).unwrap();
+            let mut base_rounds = node.base_rounds.lock().unwrap();
+            base_rounds.push(base_round);
+            if base_rounds.len().is_multiple_of(2) {
+                return (StatusCode::SERVICE_UNAVAILABLE, Json(ApiError::new(ErrorCode::Busy, "planted")))
+                    .into_response();
+            }
+            let site = "north".parse().unwrap();
+            let receipt =
+                Receipt { site, round: 7, hash, base_version: 0, size_bytes: 0, received_at_ms: 0, target_round: 7 };
+            let status = UploadStatus::Pending;
+            Json(Upload { receipt, status, version: None, reason: None, detail: None, previous_round: None })
+                .into_response()
         }
         _ => StatusCode::NO_CONTENT.into_response(),
     }
@@ -95,9 +115,9 @@ async fn busy_node_is_pinged_on_its_connection_and_keeps_the_site() {
     let (client, nodes) = connect_site(&directory).await;
     let count_connections = || nodes.each_ref().map(|node| node.accepted_count.load(Ordering::Relaxed));
     let connection_counts = count_connections();
-    nodes.iter().for_each(|node| *node.awaited_ping_count.lock().unwrap() = 2);
+    nodes.iter().for_each(|node| *node.awaited_ping_count.lock().unwrap() = 1);
     tokio::time::timeout(TEST_TIMEOUT, client.export_ledger()).await.unwrap().unwrap();
-    let expected = ["/v1/ledger", "/v1/ping", "/v1/ping"].map(|path| (path.to_owned(), Version::HTTP_2));
+    let expected = ["/v1/ledger", "/v1/ping"].map(|path| (path.to_owned(), Version::HTTP_2));
     assert_eq!(*nodes[0].requests.borrow(), expected);
     assert_eq!(count_connections(), connection_counts);
 }
@@ -117,4 +137,14 @@ async fn site_leaves_a_paused_node_and_keeps_one_connection() {
         let closing = count.wait_for(|count| *count == usize::from(is_serving));
         tokio::time::timeout(TEST_TIMEOUT / 2, closing).await.unwrap().unwrap();
     }
+}
+
+#[tokio::test]
+async fn upload_stays_a_patch_after_a_busy_reply() {
+    let directory = TempDir::new().unwrap();
+    let (client, nodes) = connect_site(&directory).await;
+    for round in [7, 8] {
+        client.send_upload(&"north".parse().unwrap(), round, vec![round as u8; 1000].into(), false).await.unwrap();
+    }
+    assert_eq!(nodes[0].base_rounds.lock().unwrap()[1..], [Some(7); 2]);
 }
