@@ -42,7 +42,12 @@ A program between four network namespaces gave each replica 15 MB/s for both dir
 
 That link is the limit with and without the window, so the window gains no throughput there. It settled at 40 to 140 slots.
 
-With 3,000 sites and 1,500 descriptors for each replica, two replicas served all sites in turns while the third was paused or slow. Every receipt had its outcome.
+Two more runs had the final design, at a load of about 190. Every receipt had its outcome, and only the faults changed the leader.
+
+| Case | Rounds, s |
+|---|---|
+| 3,000 sites, 25 MB/s and 1,650 descriptors a replica, so two replicas need turns. The leader is paused in round 5, and its successor stopped for 90% of the time in round 9, each for 15 s | 14.5, 8.6, 9.5, 6.9, **15.2**, 15.3, 12.4, 12.7, **22.3**, 8.8 |
+| 2,000 sites; two replicas have 20 MB/s and one has 4 | 23.5, 10.2, 7.7, 9.3, 11.7, 18.7, 11.7; at least 96% merged |
 
 | Separate machines | `23ac4c06` | `ec66c36d` |
 |---|---|---|
@@ -66,4 +71,5 @@ With 3,000 sites and 1,500 descriptors for each replica, two replicas served all
 - **A fault costs the patches' bases.** The sites of the failed node send and copy whole files once, and the sites whose second holder it was need whole copies. With 15,000 sites that is
   about 1 GB at two interfaces of 75 MB/s (computed), or 7 s. Detection takes 2.6 to 5.6 s (computed), depending on whether a long poll was open.
 - **Polls are not admitted.** A site that waits for its slot still polls, so they are a larger share of the packets in a long round.
-- **A replica with a slow link still receives copies.** Only a stalled process, a slow disk or a hedged copy moves those.
+- **A replica with a slow link still receives copies.** Only a stalled process, a slow disk or a hedged copy moves those. In the last run above it shed sites, but its link stayed full while the others were mostly below half,
+  and its sites returned within a minute. Its backlog should also move the copies, and delay that return.
