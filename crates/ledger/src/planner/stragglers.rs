@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::coverage::{compute_target_count, count_outliers, is_large_fleet, is_site_expected};
 use super::{PlannerInput, RoundClock};
 use crate::tables::{SITES, WAITING};
-use crate::{MAX_STALENESS, ReadStore, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
+use crate::{MAX_STALENESS, ReadStore, Round, RoundStatus, RoundTiming, Run, SiteStatus, StoreResult, is_stale};
 
 /// The most rounds that one cycle can span.
 const ROUNDS_PER_CYCLE: u64 = MAX_STALENESS + 1;
@@ -36,8 +36,6 @@ const RESERVED_WAIT_DIVISOR: u64 = 2;
 const SPARE_TIME_DIVISOR: u64 = 4;
 /// The least time that a run without a finish-by time can spare. A short run would otherwise wait for nobody.
 const MIN_SPARE_MS: u64 = 30_000;
-/// That time is at least `1 / STRAGGLER_CAP_DIVISOR` of `straggler_cap_ms`, so that an operator can raise it.
-const STRAGGLER_CAP_DIVISOR: u64 = 4;
 /// A run's first round includes the sites' preparation, which makes it about this many times as long as a later one.
 const FIRST_ROUND_FACTOR: u64 = 4;
 
@@ -147,19 +145,20 @@ pub(super) fn compute_seal_time(
     // Each round has its grace and its wait for the target count even when nothing is left, so those are reserved.
     let reserved_ms = allowed_ms.saturating_mul(timing.grace_percent.into()) / 100
         + if is_large_fleet(round) { later_ms / divisor / RESERVED_WAIT_DIVISOR } else { 0 };
-    let min_spare_ms = MIN_SPARE_MS.max(timing.straggler_cap_ms / STRAGGLER_CAP_DIVISOR);
+    // An operator who raises the cap permits that much more.
+    let min_spare_ms = MIN_SPARE_MS + timing.straggler_cap_ms.saturating_sub(RoundTiming::default().straggler_cap_ms);
     let spare_ms = allowed_ms.saturating_sub(reserved_ms).max(min_spare_ms).saturating_sub(clock.waited_ms)
         / if is_second_half { 1 } else { 2 };
     let max_wait_ms = match finish_by_ms {
         Some(time_ms) => to_round_time(time_ms).saturating_sub(needed_ms) / SPARE_TIME_DIVISOR,
         None if needs_voter => u64::MAX,
-        None => arrival_ms + spare_ms,
+        None => arrival_ms.saturating_add(spare_ms),
     };
     let limit_wait = |wait_ms: u64| {
         quorum_ms.saturating_add(timing.straggler_cap_ms.min(grace_ms.max(timing.min_grace_ms).max(wait_ms)))
     };
     let cap_ms = limit_wait(max_wait_ms);
-    let target_wait_ms = arrival_ms + spare_ms.max(round_ms / RESERVED_WAIT_DIVISOR);
+    let target_wait_ms = arrival_ms.saturating_add(spare_ms.max(round_ms / RESERVED_WAIT_DIVISOR));
     let target_end_ms = limit_wait(finish_by_ms.map_or(target_wait_ms, |_| target_wait_ms.min(max_wait_ms)));
     let liveness_timeout_ms = timing.compute_liveness_timeout_ms(round.active_site_count);
     // The congestion that lengthens a round delays the heartbeats too.
