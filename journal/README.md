@@ -43,6 +43,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
 - [seal-follows-arrivals](decisions/cluster/seal-follows-arrivals.md): A large fleet's round is sealed by the count of its arrivals
+- [serial-end](decisions/cluster/serial-end.md): From the seal to the next opening
 - [several-tasks](decisions/cluster/several-tasks.md): Several tasks in one cluster
 - [shards](decisions/cluster/shards.md): Shards
 - [shared-uplink](decisions/cluster/shared-uplink.md): Hosted sites share one uplink

@@ -21,3 +21,26 @@ The opposite happened too: all but the slowest site of every 200 could set the p
 5. The run's duration is projected from the shorter of this round and the mean of the earlier ones. One round that a fault had delayed used to permit minutes of waiting.
 
 Where 95% and the bound conflict, the bound wins. A slow replica's third of the sites and a third of slow sites look alike, so both get about twice the time of the others' round.
+
+## Results
+
+`pessimist-cluster-sim arrivals --sites 1250 --seeds 2` runs the real planner and agent decisions for 30 rounds. These were the tuning seeds, and the tests use others.
+Each cell is the night in seconds, and the least share of the working sites in a version. "Without" disables the count, and so has no outliers either. Every site was merged in every run.
+
+| Arrivals | Without | With |
+|---|---|---|
+| Replicas need 2 s for the fleet | 42, 64% | 77, 96% |
+| They need 12 s | 241, 66% | 357, 96% |
+| One replica is 2.5 times slower | 61, 65% | 136, 96% |
+| All stall for up to 4 s at times | 50, 64% | 89, 96% |
+| Downloads spread over a factor of 40 | 100, 70% | 189, **83%**; mean 94% |
+| 1% of the sites need up to 15 s more | 100, 63% | 89, 96% |
+| 10% do | 101, 65% | 146, **90%** |
+| A third stops | 67, 64% | 69, 94%, which is 50 of 833 |
+| A tenth never finishes any work | 58, 72% | 88, 96% |
+
+With 1,500 sites and one outlier of every 200, the 1% of slow sites made the night 138 s instead of 77, which led to rule 4. The 10% made it 158 s, over twice as long, until the grace was reserved beside rule 3's share.
+
+On separate machines at `ec66c36d`, the least share was 96.3% with 15,000 sites, 96.0% with a paused, a killed and a slow replica, and 96.4% with 40,000 sites. With 50,000 sites and shards it was 96.2%. Each is one run of 3 to 14 rounds.
+
+**Cost.** A round is longer, since it holds more uploads. Sites that stop together are awaited once, for the liveness timeout. A run of 10 rounds waited 10 s in round 6 for two sites whose first cycle took 47 s, although later rounds would have merged them.
