@@ -58,7 +58,7 @@ pub struct Settings {
     pub dynamics_widths: Vec<usize>,
     /// The most log rows that a site trains on in one run.
     pub max_row_count: usize,
-    /// An eighth of the dynamics model's gradient steps per run. A small log gets fewer, against overfitting.
+    /// A twelfth of the dynamics model's gradient steps per run. A small log gets fewer, against overfitting.
     pub dynamics_step_count: usize,
     /// Simultaneous rollouts for the critic.
     pub rollout_count: usize,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use nalgebra::DMatrix;
-use pessimist_nn::{Activation, Adam, Architecture, Matrix, Mlp, Precision, count_trainer_threads, create_trainer};
+use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, count_trainer_threads, create_trainer};
 use pessimist_stats::{LeastSquares, multiply_by_transpose};
 use rand::RngExt;
 use rayon::prelude::*;
@@ -75,20 +75,12 @@ pub struct TrainingOptions<'a> {
     /// Decoupled from the gradient, as in AdamW. The output's bias does not decay.
     pub weight_decay: f32,
     pub precision: Precision,
-    pub adam_decays: [f32; 2],
     pub should_stop: &'a dyn Fn() -> bool,
 }
 
 impl TrainingOptions<'_> {
     pub fn new(step_count: usize, learning_rate: f32) -> Self {
-        Self {
-            step_count,
-            learning_rate,
-            weight_decay: 0.0,
-            precision: Precision::Bf16,
-            adam_decays: Adam::DEFAULT_DECAYS,
-            should_stop: &|| false,
-        }
+        Self { step_count, learning_rate, weight_decay: 0.0, precision: Precision::Bf16, should_stop: &|| false }
     }
 
     /// Returns the options of a small network's only fit. A small log gets fewer steps, against overfitting.
@@ -120,7 +112,6 @@ impl TrainingOptions<'_> {
         mut write_gradient: impl FnMut(usize, &[f32], &mut [f32]),
     ) {
         let mut trainer = create_trainer(network.get_architecture(), self.precision, count_threads());
-        trainer.set_decays(self.adam_decays);
         let mut batch = Matrix::create_zeros(BATCH_SIZE, inputs.get_column_count());
         let mut output_gradient = Matrix::create_zeros(BATCH_SIZE, network.get_architecture().output_width);
         // Each minibatch is drawn one step early, so that its rows reach the cache during that step.

@@ -3,6 +3,8 @@
 use crate::kernels::{AdamStep, get_kernels};
 use crate::{Error, TensorMap};
 
+const FIRST_DECAY: f32 = 0.9;
+const SECOND_DECAY: f32 = 0.999;
 const EPSILON: f32 = 1e-8;
 
 /// Adam (Kingma and Ba, 2015) with the paper's constants and decoupled weight decay (Loshchilov and Hutter, 2019).
@@ -10,8 +12,6 @@ const EPSILON: f32 = 1e-8;
 pub struct Adam {
     pub learning_rate: f32,
     pub weight_decay: f32,
-    /// The factors by which the first and the second moments decay in each step.
-    pub decays: [f32; 2],
     /// Saturates at 2^24, long after the bias correction has reached 1.
     step_count: f32,
     first_moments: Vec<f32>,
@@ -19,18 +19,9 @@ pub struct Adam {
 }
 
 impl Adam {
-    pub const DEFAULT_DECAYS: [f32; 2] = [0.9, 0.999];
-
     pub fn new(parameter_count: usize, learning_rate: f32) -> Self {
         let zeros = vec![0.0; parameter_count];
-        Self {
-            learning_rate,
-            weight_decay: 0.0,
-            decays: Self::DEFAULT_DECAYS,
-            step_count: 0.0,
-            first_moments: zeros.clone(),
-            second_moments: zeros,
-        }
+        Self { learning_rate, weight_decay: 0.0, step_count: 0.0, first_moments: zeros.clone(), second_moments: zeros }
     }
 
     /// Takes one descent step.
@@ -38,15 +29,14 @@ impl Adam {
         assert_eq!(parameters.len(), self.first_moments.len(), "parameter count");
         assert_eq!(gradient.len(), parameters.len(), "gradient length");
         self.step_count += 1.0;
-        let [first_decay, second_decay] = self.decays;
-        let correction = (1.0 - second_decay.powf(self.step_count)).sqrt();
+        let correction = (1.0 - SECOND_DECAY.powf(self.step_count)).sqrt();
         (get_kernels().apply_adam)(AdamStep {
             parameters,
             gradient,
             first_moments: &mut self.first_moments,
             second_moments: &mut self.second_moments,
-            decays: self.decays,
-            step_size: self.learning_rate * correction / (1.0 - first_decay.powf(self.step_count)),
+            decays: [FIRST_DECAY, SECOND_DECAY],
+            step_size: self.learning_rate * correction / (1.0 - FIRST_DECAY.powf(self.step_count)),
             epsilon: EPSILON * correction,
             retention: 1.0 - self.learning_rate * self.weight_decay,
         });

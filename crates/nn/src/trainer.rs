@@ -7,9 +7,6 @@ use crate::{Adam, Architecture, Matrix, Mlp, Precision, Tape};
 const MIN_PARAMETERS_PER_THREAD: usize = 100_000;
 
 pub trait Trainer {
-    /// Replaces [`Adam::DEFAULT_DECAYS`].
-    fn set_decays(&mut self, decays: [f32; 2]);
-
     fn run_forward(&mut self, network: &Mlp, input: &Matrix) -> &Matrix;
 
     /// Backpropagates `output_gradient` through the last [`Self::run_forward`] call, and takes one Adam step.
@@ -44,10 +41,6 @@ impl SerialTrainer {
 }
 
 impl Trainer for SerialTrainer {
-    fn set_decays(&mut self, decays: [f32; 2]) {
-        self.optimizer.decays = decays;
-    }
-
     fn run_forward(&mut self, network: &Mlp, input: &Matrix) -> &Matrix {
         network.run_forward(input, &mut self.tape)
     }

@@ -22,7 +22,7 @@ const MIN_FEEDBACK_R_SQUARED: f32 = 0.5;
 /// The upper bound on the correlation between an operator's consecutive deviations from its rule.
 const MAX_AUTOCORRELATION: f32 = 0.99;
 /// The most rows to which behavior cloning is fitted.
-const MAX_CLONING_ROW_COUNT: usize = 14_000;
+const MAX_CLONING_ROW_COUNT: usize = 28_000;
 
 /// Fits the mean and the standard deviation of each logged action, which define where the site has support.
 ///
@@ -100,7 +100,8 @@ pub fn fit_behavior_cloning_policy(
         sample[row - 1] + 1 == sample[row] && transitions.successors[sample[row - 1]] == Successor::NextRow
     };
     let rows: Vec<usize> = (1..sample.len()).filter(is_successor).collect();
-    let step_count = TrainingOptions::from_row_count(transitions.count_rows()).step_count.div_ceil(CLONING_PASS_COUNT);
+    let step_count =
+        (2 * TrainingOptions::from_row_count(transitions.count_rows()).step_count).div_ceil(CLONING_PASS_COUNT);
     let mut network = create_network(architecture, generator);
     let mut targets = choose_first_targets(&observations, &actions, behaviors, &rows);
     for pass in 0..CLONING_PASS_COUNT {

@@ -18,16 +18,12 @@ use crate::random::Generator;
 use crate::training::{LEARNING_RATE, TrainingOptions, create_network, take_columns};
 use crate::upload::{Architectures, RewardChange};
 
-/// The step count of each pretraining stage of the dynamics model, as a multiple of `Settings::dynamics_step_count`.
-/// The first one is short, since it only has to show the errors by which the second weights the outcomes.
-const PRETRAINING_STEP_FACTORS: [usize; 2] = [1, 4];
-/// The same for the fine-tuning.
-const FINE_TUNING_STEP_FACTOR: usize = 3;
+/// The learning rate of each pretraining stage of the dynamics model, as a fraction of [`LEARNING_RATE`].
+const PRETRAINING_RATE_FACTORS: [f32; 2] = [1.0, 0.5];
 /// The fine-tuning learning rate of the dynamics model, as a fraction of [`LEARNING_RATE`].
 const FINE_TUNING_RATE_FACTOR: f32 = 0.3;
-/// The dynamics model's errors fall a hundredfold and have heavy tails. With long memories, Adam would scale its steps
-/// by gradients that no longer occur. See `journal/decisions/learner/first-round-cost.md`.
-const DYNAMICS_ADAM_DECAYS: [f32; 2] = [0.8, 0.9];
+/// The step count of each pretraining and fine-tuning stage, as a multiple of `Settings::dynamics_step_count`.
+const DYNAMICS_STEP_FACTOR: usize = 4;
 /// The number of rows that a log needs for each step of `Settings::dynamics_step_count`. A shorter log gets fewer
 /// steps.
 const MIN_ROWS_PER_STEP: usize = 16;
@@ -61,8 +57,6 @@ impl Fitter<'_> {
     fn fit_behavior(&mut self, transitions: &Transitions, pretrained: Option<Mlp>) -> Mlp {
         let Columns { observation_count, action_count, .. } = transitions.columns;
         let step_count = action_count * TrainingOptions::from_row_count(transitions.count_rows()).step_count;
-        // A fold gets as many passes over its rows as the whole sample does.
-        let step_count = step_count * self.order.rows.len() / transitions.count_rows();
         let options = match pretrained {
             Some(_) => TrainingOptions::new(step_count / 2, LEARNING_RATE / 2.0),
             None => TrainingOptions::new(step_count / 2, LEARNING_RATE),
@@ -73,24 +67,18 @@ impl Fitter<'_> {
     }
 
     fn pretrain_dynamics(&mut self, model: &mut DynamicsModel, set: &TrainingSet) -> Mlp {
-        for step_factor in PRETRAINING_STEP_FACTORS {
-            model.train_network(
-                model.network.clone(),
-                set,
-                self.get_dynamics_options(step_factor, 1.0),
-                self.generator,
-            );
+        for rate_factor in PRETRAINING_RATE_FACTORS {
+            model.train_network(model.network.clone(), set, self.get_dynamics_options(rate_factor), self.generator);
         }
         model.network.clone()
     }
 
     /// A small log gets fewer steps, against overfitting.
-    fn get_dynamics_options(&self, step_factor: usize, rate_factor: f32) -> TrainingOptions<'static> {
+    fn get_dynamics_options(&self, rate_factor: f32) -> TrainingOptions<'static> {
         let max_step_count = (self.order.rows.len() / MIN_ROWS_PER_STEP).max(100);
-        let step_count = step_factor * self.site.settings.dynamics_step_count.min(max_step_count);
+        let step_count = DYNAMICS_STEP_FACTOR * self.site.settings.dynamics_step_count.min(max_step_count);
         TrainingOptions {
             precision: Precision::Bf16Inputs,
-            adam_decays: DYNAMICS_ADAM_DECAYS,
             ..TrainingOptions::new(step_count, rate_factor * LEARNING_RATE)
         }
     }
@@ -187,10 +175,7 @@ pub fn fit_models(
         dataset = dynamics.create_dataset(dataset.transitions);
         set = TrainingSet::new(&dynamics, &dataset, order);
     }
-    let options = TrainingOptions {
-        weight_decay,
-        ..fitter.get_dynamics_options(FINE_TUNING_STEP_FACTOR, FINE_TUNING_RATE_FACTOR)
-    };
+    let options = TrainingOptions { weight_decay, ..fitter.get_dynamics_options(FINE_TUNING_RATE_FACTOR) };
     dynamics.train_network(start, &set, options, fitter.generator);
     Models { behavior, uploaded_behavior, behaviors, cloned_policy, saturations, dynamics, dataset, reward_change }
 }

@@ -83,12 +83,6 @@ impl ShardedTrainer {
 }
 
 impl Trainer for ShardedTrainer {
-    fn set_decays(&mut self, decays: [f32; 2]) {
-        for shard in self.layers.iter_mut().flatten() {
-            (shard.weight_optimizer.decays, shard.bias_optimizer.decays) = (decays, decays);
-        }
-    }
-
     fn run_forward(&mut self, network: &Mlp, input: &Matrix) -> &Matrix {
         let (kernels, architecture) = (self.kernels, network.get_architecture());
         assert_eq!(input.get_column_count(), architecture.input_width, "input.column_count");

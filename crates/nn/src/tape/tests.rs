@@ -250,7 +250,6 @@ fn sharded_training_gives_the_bits_of_serial_training() {
         let input = Matrix::from_fn(row_count, 5, |_, _| rng.random_range(-1.0..1.0));
         let train_network = |trainer: &mut dyn Trainer| {
             let mut network = initial.clone();
-            trainer.set_decays([0.8, 0.9]);
             for _ in 0..3 {
                 let output = trainer.run_forward(&network, &input).clone();
                 trainer.descend_gradient(&mut network, &output, 0.01);
