@@ -51,7 +51,7 @@ These paired nights of 9 or 10 sites ran with BF16. The later build also had the
 
 ## Fewer steps: built, and removed
 
-The dynamics fits are 33 to 42% of the round. This is their held-out reward error at four sites with little noise, relative to today's. At a `field` plant and a building, every row was within 9% of today's.
+The dynamics fits are 33 to 42% of the round. This is their held-out reward error at four sites with little noise, relative to today's. At a `field` plant and a building, every row was within 10% of today's.
 
 | Steps | Other changes | Error |
 |---|---|---|
