@@ -37,6 +37,15 @@ before them, the smaller copies and the later seal had already cut the wait to 0
 
 Scoring itself takes 0.38 ms of CPU time an upload. The 1.2 ms in its histogram include the preemption of its low-priority threads. A third of it is matrix kernels, and no other part exceeds a fifth, so it was left alone.
 
+## Result
+
+Separate machines, one run each, with the other changes of the same hour. The first column already has the later seal and the smaller copies of uploads.
+
+| Seal to next opening, p50 s; of that the merge | Before (`ec66c36d`) | After |
+|---|---|---|
+| 15,000 sites, with faults | 1.13; 0.76 | 0.74; 0.33 |
+| 40,000 sites | 5.49; 4.00 | 1.84; 0.78 |
+
 ## What stands in the way
 
 - The fits of the policy and of its context-free imitation take 15 and 65 ms on one thread, at any fleet size. The state could be copied during the second.
