@@ -61,8 +61,8 @@ impl TaskBundle {
     /// Adds the reference log and, for a command, every other file of `directory` but the private ones.
     fn read_reference_files(&mut self, directory: &Path) -> Result<()> {
         let mut reader = DirectoryReader::default();
-        if self.task.reference.command.is_some() {
-            reader.private_paths = PrivatePaths::from_directory(directory)?;
+        if let Some(command) = &self.task.reference.command {
+            reader.private_paths = PrivatePaths::from_directory(directory, command)?;
             reader.read_entry(directory, Path::new(""))?;
         }
         if let Some((source, target)) = self.task.reference.log.as_ref().zip(self.find_log_path()) {

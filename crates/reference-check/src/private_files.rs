@@ -37,13 +37,16 @@ pub struct PrivatePaths {
 }
 
 impl PrivatePaths {
-    /// Follows links. It skips what it cannot read, which the bundle's reader then reports.
-    pub fn from_directory(directory: &Path) -> Result<Self> {
+    /// Follows links. It skips what it cannot read, which the bundle's reader then reports. `command` is the task's.
+    pub fn from_directory(directory: &Path, command: &[String]) -> Result<Self> {
         let (mut paths, directory) = (Self::default(), directory.canonicalize()?);
+        let words = command.iter().flat_map(|argument| argument.split_whitespace().chain([argument.as_str()]));
+        let command_paths: Vec<_> = words.flat_map(|word| directory.join(word).canonicalize()).collect();
         // Each entry of `sites/` names a site's logs or config, whatever it links to.
         let site_entries = fs::read_dir(directory.join("sites")).into_iter().flatten().flatten();
         let site_entries = site_entries.map(|entry| entry.path()).chain([directory.join("sites")]);
-        let mut named_paths: Vec<_> = site_entries.flat_map(|path| list_linked_paths(&path, &directory)).collect();
+        let mut named_paths: Vec<_> =
+            site_entries.flat_map(|path| list_linked_paths(&path, &directory, &command_paths)).collect();
         let site_paths = named_paths.clone();
         let (mut unvisited, mut visited) = (vec![directory.clone()], BTreeSet::new());
         while let Some(parent) = unvisited.pop() {
@@ -60,7 +63,7 @@ impl PrivatePaths {
                 } else if let Some(config) = read_config(path, &site_paths)? {
                     named_paths.push(path.clone());
                     for name in list_named_paths(&config) {
-                        named_paths.extend(list_linked_paths(&parent.join(name), &directory));
+                        named_paths.extend(list_linked_paths(&parent.join(name), &directory, &command_paths));
                     }
                     if let Some(name) = config.get("data_directory").and_then(Value::as_str) {
                         named_paths.extend(list_state_paths(parent.join(name)));
@@ -70,7 +73,7 @@ impl PrivatePaths {
                         find_log_stem(entry).map(AsRef::as_ref).or(entry.file_name()) == path.file_stem()
                     };
                     for log in entries.iter().filter(|_| !config.contains_key("logs")).filter(is_adjacent_log) {
-                        named_paths.extend(list_linked_paths(log, &directory));
+                        named_paths.extend(list_linked_paths(log, &directory, &command_paths));
                     }
                 }
             }
@@ -95,16 +98,16 @@ fn find_log_stem(path: &Path) -> Option<&str> {
     strip_log_extensions(path.file_name()?.to_str()?)
 }
 
-/// Returns the resolved `path`, and the logs, configs and directories that the links beneath it lead to. A link back to
-/// `task_directory` or its ancestors names no log.
-fn list_linked_paths(path: &Path, task_directory: &Path) -> Vec<PathBuf> {
+/// Returns the resolved `path`, and the targets of the links beneath it, since an export can have any name. It omits
+/// `task_directory` and its ancestors, and each of `command_paths` that has no name of a log or a config.
+fn list_linked_paths(path: &Path, task_directory: &Path, command_paths: &[PathBuf]) -> Vec<PathBuf> {
     let (mut paths, mut unvisited, mut visited) = (Vec::new(), vec![path.to_owned()], BTreeSet::new());
     while let Some(entry) = unvisited.pop() {
         let Ok(resolved_path) = entry.canonicalize() else { continue };
         let is_site_file = |path: &PathBuf| find_log_stem(path).is_some() || path.extension() == Some("toml".as_ref());
         let is_private = match resolved_path.is_dir() {
             true => !task_directory.starts_with(&resolved_path),
-            false => is_site_file(&entry) || is_site_file(&resolved_path),
+            false => !command_paths.contains(&resolved_path) || is_site_file(&entry) || is_site_file(&resolved_path),
         };
         if entry == path || entry.is_symlink() && is_private {
             paths.push(resolved_path.clone());

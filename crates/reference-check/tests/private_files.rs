@@ -44,6 +44,24 @@ fn bundle_omits_the_targets_of_links_among_the_sites_and_their_logs() {
 }
 
 #[test]
+fn bundle_omits_a_linked_export_whatever_its_name() {
+    for name in ["2023.xls", "2023.json", "2023.dat", "2023"] {
+        for log_directory in ["sites/north", "plant/logs"] {
+            let (directory, export) = (tempfile::tempdir().unwrap(), format!("exports/{name}"));
+            let path = directory.path().join(log_directory);
+            fs::create_dir_all(&path).unwrap();
+            std::os::unix::fs::symlink(format!("../../{export}"), path.join(name)).unwrap();
+            let files = [("site.toml", "logs = ['plant/logs']"), (&*export, ""), ("check.sh", "")];
+            assert_eq!(
+                list_bundled_files(directory.path(), &files),
+                ["task.toml", "check.sh"],
+                "{log_directory}/{name}"
+            );
+        }
+    }
+}
+
+#[test]
 fn bundle_keeps_the_target_of_a_sites_link_unless_it_can_be_a_log() {
     let files = [("check.sh", ""), ("weather.csv", "")];
     for (link, target, expected) in [

@@ -6,7 +6,7 @@ Case: `site-link-removes-simulator-input`. **Found by** a tester of the fixes.
 
 **Cause.** The target of every link below `sites/` counted as a log, and a link to the task's directory made every file with a log's extension one.
 
-**Fix.** A link inside a log directory hides a file only if the link or its target has the name of a log or a config, and a directory only if that does not contain the task's. An entry of `sites/` itself, like a path in `logs`, still hides whatever it names.
+**Fix.** A link inside a log directory hides no file that the reference command names, unless the link or its target has the name of a log or a config. It hides a directory only if that does not contain the task's. An entry of `sites/` itself, like a path in `logs`, still hides whatever it names.
 
 **Test.** `bundle_keeps_the_target_of_a_sites_link_unless_it_can_be_a_log`.
 
