@@ -79,9 +79,22 @@ fn list_pending_seals(path: &Path) -> anyhow::Result<Vec<(u64, Location)>> {
     Ok(seals)
 }
 
-async fn remove_seal(path: &Path, location: &Location, epoch: u64) -> anyhow::Result<()> {
+/// A seal may remain if `healths` show that the earlier cluster works without that archive, which can be a deleted copy.
+async fn remove_seal(
+    path: &Path,
+    location: &Location,
+    epoch: u64,
+    healths: &[Option<NodeHealth>],
+) -> anyhow::Result<()> {
     let result = RecoverySource::unseal_archive(location, &path.join("root"), epoch).await;
-    result.with_context(|| format!("cannot remove the seal of the archive {location}"))
+    let mut archives = healths.iter().flatten().filter_map(|health| health.archive.as_ref());
+    let is_unused = healths.iter().flatten().any(|health| health.is_ready)
+        && archives.all(|archive| archive.url != location.to_string());
+    match result.with_context(|| format!("cannot remove the seal of the archive {location}")) {
+        Err(error) if is_unused => tracing::warn!("{error:#}; the earlier cluster does not use it"),
+        result => result?,
+    }
+    Ok(())
 }
 
 pub fn remove_pending_seal(path: &Path) -> std::io::Result<()> {
@@ -97,9 +110,10 @@ async fn abandon_interrupted_recovery(path: &Path, proxy: Option<&str>) -> anyho
     if seals.is_empty() {
         return Ok(false);
     }
-    ensure!(has_running_majority(&fetch_healths(path, proxy).await), "the earlier cluster is not running");
+    let healths = fetch_healths(path, proxy).await;
+    ensure!(has_running_majority(&healths), "the earlier cluster is not running");
     for (epoch, location) in seals {
-        remove_seal(path, &location, epoch).await?;
+        remove_seal(path, &location, epoch, &healths).await?;
     }
     remove_pending_seal(path)?;
     Ok(true)
@@ -179,9 +193,10 @@ pub async fn abandon_recovery(path: &Path, proxy: Option<&str>) -> anyhow::Resul
     let name = kept_path.file_name().unwrap_or_default().to_string_lossy();
     let first_epoch =
         name.trim_start_matches(DIRECTORY_PREFIX).parse().with_context(|| format!("{name} names no epoch"))?;
+    let healths = fetch_healths(&kept_path, proxy).await;
     for urls in list_kept_directories(path).iter().flat_map(|kept| fs::read_to_string(kept.join(SEALED_ARCHIVE_FILE))) {
         for url in urls.lines() {
-            remove_seal(path, &url.parse().map_err(anyhow::Error::msg)?, first_epoch).await?;
+            remove_seal(path, &url.parse().map_err(anyhow::Error::msg)?, first_epoch, &healths).await?;
         }
     }
     fs::rename(kept_path, path.join(ABANDONMENT_DIRECTORY))?;
