@@ -215,6 +215,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
 - [allowed-path-exposes-shared-memory](bugs/fixed/cluster/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gave a command all of it
+- [archive-copy-counts-as-complete](bugs/fixed/cluster/bug-archive-copy-counts-as-complete.md): A copy of the archive counted as a complete source
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused
@@ -257,6 +258,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [delayed-resume-ends-automatic-rollback-hold](bugs/fixed/cluster/bug-delayed-resume-ends-automatic-rollback-hold.md): A delayed resume ended the hold of the cluster's rollback
 - [delayed-schedule-undoes-task-activation](bugs/fixed/cluster/bug-delayed-schedule-undoes-task-activation.md): A delayed schedule undid a later activation
 - [delayed-tag-of-another-task](bugs/fixed/cluster/bug-delayed-tag-of-another-task.md): A delayed tag could undo its removal
+- [deleted-archive-copy-blocks-abandon](bugs/fixed/cluster/bug-deleted-archive-copy-blocks-abandon.md): A deleted copy of the archive blocked `recover --abandon`
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
 - [detach-after-recovery-loses-models](bugs/fixed/cluster/bug-detach-after-recovery-loses-models.md): A detachment discarded the only copy of most models
 - [detached-archive-loses-models](bugs/fixed/cluster/bug-detached-archive-loses-models.md): A recovery from a detached archive wrote no model
@@ -323,6 +325,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [leader-without-archive-keeps-leadership](bugs/fixed/cluster/bug-leader-without-archive-keeps-leadership.md): A leader that could not use the archive kept the leadership
 - [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
 - [leadership-alternates-between-tasks](bugs/fixed/cluster/bug-leadership-alternates-between-tasks.md): Two tasks passed the leadership back and forth until a run failed
+- [linked-export-is-bundled](bugs/fixed/cluster/bug-linked-export-is-bundled.md): A linked export in another format was bundled with the task
 - [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
@@ -355,6 +358,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
 - [one-way-links-stall-scoring](bugs/fixed/cluster/bug-one-way-links-stall-scoring.md): Two replicas that could not call the others stalled rounds for 40 s
 - [other-disk-demotes-archive](bugs/fixed/cluster/bug-other-disk-demotes-archive.md): `--other-disk` turned a complete archive into a backup
+- [outage-during-recovery-reuses-version-number](bugs/fixed/cluster/bug-outage-during-recovery-reuses-version-number.md): An outage during a recovery gave version numbers a second hash
 - [outdated-check-on-leader](bugs/fixed/cluster/bug-outdated-check-on-leader.md): A leader with an outdated check released worse versions
 - [outdated-root-refuses-sites](bugs/fixed/cluster/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refused the sites
 - [outdated-task-on-node](bugs/fixed/cluster/bug-outdated-task-on-node.md): One node's outdated task.toml changed the cluster's task
@@ -517,6 +521,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost
 - [unscorable-policy-fails-every-run](bugs/fixed/cluster/bug-unscorable-policy-fails-every-run.md): A latest policy without a score failed every run
 - [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
+- [upgrade-during-outage-reuses-version-number](bugs/fixed/cluster/bug-upgrade-during-outage-reuses-version-number.md): An outage from before the upgrade gave version numbers a second hash
 - [upgrade-forgets-manually-released-task](bugs/fixed/cluster/bug-upgrade-forgets-manually-released-task.md): The upgrade missed a task that `releases create` had activated
 - [upgrade-forks-decision-chain](bugs/fixed/cluster/bug-upgrade-forks-decision-chain.md): An upgrade with a lagging replica forked the ledger
 - [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal

@@ -119,6 +119,7 @@ fn create_chain_model(version_limit: u8, recovery_limit: u8) -> ChainModel {
         has_lying_site: false,
         has_outdated_root: false,
         has_archive: false,
+        has_outage_before_upgrade: false,
         flaw: None,
     }
 }
@@ -141,6 +142,24 @@ fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
     ] {
         assert_eq!(check_model(model, 4).violation, None, "{flaw:?}");
         assert!(check_model(ChainModel { flaw: Some(flaw), ..model }, 4).violation.is_some(), "{flaw:?} is harmless");
+    }
+}
+
+#[test]
+fn archive_is_complete_only_if_each_later_cluster_has_demanded_witnesses() {
+    let upgraded = ChainModel { has_archive: true, has_outage_before_upgrade: true, ..create_chain_model(1, 1) };
+    let repeated = ChainModel { has_archive: true, ..create_chain_model(1, 2) };
+    for (model, flaws) in [
+        (upgraded, &[ChainFlaw::NoLedgerVersionCheck][..]),
+        (repeated, &[ChainFlaw::NoNextEpochCheck, ChainFlaw::NoRecoveryWitnesses]),
+    ] {
+        assert_eq!(check_model(model, 4).violation, None, "{flaws:?}");
+        for &flaw in flaws {
+            assert!(
+                check_model(ChainModel { flaw: Some(flaw), ..model }, 4).violation.is_some(),
+                "{flaw:?} is harmless"
+            );
+        }
     }
 }
 

@@ -29,4 +29,4 @@ files were left in an archive that nobody read again, and a change during a reco
 
 - The first rule for a site's change took an enrolment's status as the administrator's. But an enrolment inherits the backup's suspension, which the lost history may have ended.
   The test now compares all sequences of up to two lost and two new changes with the same changes in a cluster that lost nothing.
-- The rule that an archive is complete only for the next epoch guarded against an epoch in between. That epoch is either in the archive, or ended with over half of the sites, which return its records.
+- The rule that an archive is complete only for the next epoch guarded against an epoch in between. Its removal assumed that such an epoch is in the archive, or that its reporting sites have its records. Neither need hold, so [it now needs witnesses](archive-outage-witnesses.md), or the rule applies.

@@ -4,8 +4,8 @@
 //! registry entry, so enrolments and revocations are records like the others. The ledger's tests cover what a losing
 //! chain contributes.
 //!
-//! With an archive, the first cluster publishes without a quorum, as it does an initial version or a round without the
-//! suspended sites, and a recovery starts from the archive.
+//! With an archive, a cluster publishes without a quorum, as it does an initial version or a round without the
+//! suspended sites. Only the first cluster reaches the archive, and a recovery may start from that too.
 
 use std::collections::BTreeSet;
 
@@ -39,6 +39,12 @@ pub enum ChainFlaw {
     NoOutageWitnesses,
     /// During an outage of the archive, one witness suffices.
     SingleOutageWitness,
+    /// An archive counts as complete although a recovery from another source has followed it.
+    NoNextEpochCheck,
+    /// After a recovery from a complete archive, which it does not reach, a cluster needs no witness.
+    NoRecoveryWitnesses,
+    /// An archive counts as complete although its outage began before the upgrade that demands witnesses.
+    NoLedgerVersionCheck,
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -62,6 +68,9 @@ pub struct ChainModel {
     /// The first cluster has an archive, which can become unreachable and then still appears complete.
     #[arg(long = "archive")]
     pub has_archive: bool,
+    /// The archive's outage begins under a release that demands no witnesses.
+    #[arg(long = "outage-before-upgrade")]
+    pub has_outage_before_upgrade: bool,
     #[arg(long)]
     pub flaw: Option<ChainFlaw>,
 }
@@ -108,6 +117,8 @@ struct Recovery {
     /// A bit for each site, like `backup_registry`.
     reported_sites: u8,
     highest_version: u8,
+    /// The length of the source, if that is an archive which appears complete.
+    complete_length: Option<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -122,6 +133,8 @@ pub struct State {
     has_rotated: bool,
     /// The length of the archive, once it is unreachable or sealed.
     archived_length: Option<usize>,
+    /// Each recovery up to this epoch had the archive as a complete source.
+    last_complete_epoch: u8,
     /// The versions that honest sites have seen.
     seen_versions: BTreeSet<Record>,
     /// What honest sites that were over half of the enrolled sites have stored.
@@ -220,22 +233,39 @@ impl ChainModel {
         registry != 0 && 5 * list_sites(registry).filter(is_current).count() >= 3 * registry.count_ones() as usize
     }
 
-    fn has_outage_witnesses(&self, state: &State) -> bool {
+    fn has_outage_witnesses(&self, state: &State, chain: &[Record]) -> bool {
         let Some(archived_length) = state.archived_length else { return true };
-        let (chain, registry) = (&state.clusters[0], self.get_registry(&state.clusters[0][..archived_length]));
+        let epoch = get_authority(chain).epoch;
+        if epoch > state.last_complete_epoch || epoch > 0 && self.has_flaw(ChainFlaw::NoRecoveryWitnesses) {
+            return true;
+        }
+        let registry = self.get_registry(&state.clusters[0][..archived_length]);
         let is_witness =
             |site: &u8| count_common_records(&state.sites[usize::from(*site)].chain, chain) > archived_length;
         let witness_count = list_sites(registry).filter(is_witness).count();
         2 * witness_count >= registry.count_ones() as usize
+            || self.has_outage_before_upgrade
             || witness_count > 0 && self.has_flaw(ChainFlaw::SingleOutageWitness)
             || self.has_flaw(ChainFlaw::NoOutageWitnesses)
+    }
+
+    /// Tells whether the first `length` records of `cluster` are the archive, and a complete source for `epoch`.
+    fn is_complete_archive(&self, state: &State, cluster: usize, length: usize, epoch: u8) -> bool {
+        cluster == 0
+            && state.archived_length == Some(length)
+            && (epoch == state.last_complete_epoch + 1 || self.has_flaw(ChainFlaw::NoNextEpochCheck))
+            && (!self.has_outage_before_upgrade || self.has_flaw(ChainFlaw::NoLedgerVersionCheck))
     }
 
     fn list_cluster_actions(&self, state: &State, cluster: usize, actions: &mut Vec<Action>) {
         let chain = &state.clusters[cluster];
         let mut add_decision = |decision| actions.push(Action::Decide { cluster, decision });
         let is_archived = self.has_archive && cluster == 0;
-        let may_publish = if is_archived { self.has_outage_witnesses(state) } else { self.has_quorum(state, chain) };
+        // No recovery follows the last one, so a version without a quorum would only add states.
+        let may_publish = match self.has_archive && get_authority(chain).cluster_id < self.recovery_limit {
+            true => self.has_outage_witnesses(state, chain),
+            false => self.has_quorum(state, chain),
+        };
         if state.version_count < self.version_limit && may_publish {
             add_decision(Decision::Publish { version: get_next_version(chain) });
         }
@@ -261,7 +291,13 @@ impl ChainModel {
             actions.push(Action::SuspendArchive);
         }
         if state.recovery.is_none() && state.recovery_count < self.recovery_limit {
-            let is_source = |length: &usize| !self.has_archive || is_archived && state.archived_length == Some(*length);
+            // With an archive, the last recovery starts from it, and an earlier one from it or from the oldest backup.
+            let is_last = state.recovery_count + 1 == self.recovery_limit;
+            let is_source = |length: &usize| {
+                !self.has_archive
+                    || is_archived
+                        && state.archived_length.is_some_and(|end| *length == end || *length == 0 && !is_last)
+            };
             for backup_length in (0..=chain.len()).filter(is_source) {
                 let epochs = match self.has_outdated_root {
                     true => get_authority(&chain[..backup_length]).epoch + 1..=state.highest_epoch + 1,
@@ -316,7 +352,9 @@ impl ChainModel {
             return;
         }
         let version = get_next_version(chain) - 1;
-        state.has_received_older_version |= version < site.highest_version;
+        // The copy with which a recovery skips the numbers precedes its witnesses. No other epoch has that number.
+        let has_only_copy = self.has_archive && site.highest_version.is_multiple_of(EPOCH_STRIDE);
+        state.has_received_older_version |= version < site.highest_version && !has_only_copy;
         site.highest_version = version;
         state.seen_versions.extend(chain.iter().filter(|(_, decision)| matches!(decision, Decision::Publish { .. })));
         for (index, record) in chain.iter().enumerate() {
@@ -343,8 +381,8 @@ impl ChainModel {
 
     fn finish_recovery(&self, state: &mut State, recovery: Recovery) {
         let has_all_sites = self.get_awaited_registry(&recovery) & !recovery.reported_sites == 0;
-        let Recovery { authority, best_chain: mut chain, highest_version, .. } = recovery;
-        let is_source_complete = state.archived_length.is_some_and(|length| chain == state.clusters[0][..length]);
+        let Recovery { authority, best_chain: mut chain, highest_version, complete_length, .. } = recovery;
+        let is_source_complete = complete_length.is_some_and(|length| chain == state.clusters[0][..length]);
         let is_continued = (has_all_sites || is_source_complete || self.has_flaw(ChainFlaw::NoSkip))
             && (highest_version < get_next_version(&chain) || self.has_flaw(ChainFlaw::NoReportedNumbers));
         let next_version = if is_continued { get_next_version(&chain) } else { authority.epoch * EPOCH_STRIDE + 1 };
@@ -398,8 +436,19 @@ impl Model for ChainModel {
                 let best_chain = state.clusters[cluster][..backup_length].to_vec();
                 let authority = Authority { epoch, rotation: 0, cluster_id: state.recovery_count };
                 let backup_registry = self.get_registry(&best_chain);
-                state.recovery =
-                    Some(Recovery { authority, backup_registry, best_chain, reported_sites: 0, highest_version: 0 });
+                let complete_length =
+                    self.is_complete_archive(&state, cluster, backup_length, epoch).then_some(backup_length);
+                if complete_length.is_some() {
+                    state.last_complete_epoch = epoch;
+                }
+                state.recovery = Some(Recovery {
+                    authority,
+                    backup_registry,
+                    best_chain,
+                    reported_sites: 0,
+                    highest_version: 0,
+                    complete_length,
+                });
             }
             Action::Report { site } => {
                 let Site { chain, highest_version, .. } = previous.sites[usize::from(site)].clone();

@@ -67,6 +67,16 @@ impl ArchiveSource {
         self.head.state.attachment.location == self.location
     }
 
+    /// Follows `seal_history`, and tells whether the seal is at the URL that the nodes use. Otherwise this is a copy.
+    pub async fn is_original_sealed(&self) -> bool {
+        let read_head = async {
+            let history = History::open_epoch(&self.head.state.attachment, self.head.cluster.epoch).await.ok()?;
+            history.list_segments().await.ok()?.head
+        };
+        self.is_at_attached_location()
+            || read_head.await.is_some_and(|head| head.is_sealed && head.state == self.head.state)
+    }
+
     /// Whether the cluster applied nothing before it was archived, as far as the archive knows.
     pub fn is_active(&self) -> bool {
         self.head.state.mode == Mode::Active

@@ -31,6 +31,8 @@ use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
 pub(super) const CLUSTER_ID_FILE: &str = "cluster-id.txt";
+/// In the cluster directory. If the last recovery had a complete source, it holds its epoch and the source's position.
+const COMPLETE_RECOVERY_FILE: &str = "complete-recovery.json";
 /// The number of blobs that are read from an archive at a time.
 const BLOB_CONCURRENCY: usize = 16;
 
@@ -176,9 +178,9 @@ impl RecoverySource {
         [self].into_iter().chain(&self.older_sources)
     }
 
-    /// Keeps replicas that still run from extending an archive. Returns whether the version numbers can continue
-    /// without the reports of all sites.
-    async fn seal_archive(&self) -> anyhow::Result<bool> {
+    /// Keeps replicas that still run from extending an archive. Returns whether the version numbers of `epoch` can
+    /// continue without the reports of all sites.
+    async fn seal_archive(&self, epoch: u64, record_path: &Path) -> anyhow::Result<bool> {
         let Some((archive, source)) =
             self.list_sources().find_map(|source| Some((&source.archive.as_ref()?.0, source)))
         else {
@@ -186,6 +188,8 @@ impl RecoverySource {
         };
         // A disk is ahead even of a current archive, by the entries that were never confirmed.
         let has_later_decisions = self.ledger.get_state()?.chain != source.ledger.get_state()?.chain;
+        let is_repeated = archive.last_epoch == source.get_position()?.epoch
+            && std::fs::read(record_path).ok() == Some(self.encode_complete_recovery(epoch - 1)?);
         match archive.seal_history().await {
             Err(ArchiveError::Store(error)) => {
                 tracing::warn!(%error, "cannot seal the archive, so it counts as a backup")
@@ -193,21 +197,27 @@ impl RecoverySource {
             Ok(()) if !archive.is_active() => {
                 tracing::warn!("the archive was behind or detached, so it counts as a backup")
             }
+            Ok(()) if !archive.is_original_sealed().await => {
+                tracing::warn!("SOURCE may be an outdated copy of the cluster's archive, so it counts as a backup")
+            }
             Ok(()) if has_later_decisions => {
                 tracing::warn!("a disk has later decisions than the archive, which therefore counts as a backup")
             }
             Ok(()) if !source.unfinished_recoveries.is_empty() => {}
-            // An unreachable archive cannot record that it is behind. The witnesses of its outage reveal a later run,
-            // but not a version that needs no further decision, which a single site may have seen.
-            Ok(()) if !self.ledger.summarize_archived_state()?.publishing_runs.is_empty() => {
-                tracing::warn!(
-                    "a run was active, or an experiment was the last to be requested, so the version numbers continue only if all \
-                     sites report"
-                )
-            }
-            result => return result.map(|()| true).context("cannot seal the archive"),
+            // An unreachable archive cannot record that it is behind.
+            Ok(()) => match source.ledger.find_incompleteness(epoch, is_repeated)? {
+                Some(cause) => tracing::warn!("{cause}, so the version numbers continue only if all sites report"),
+                None => return Ok(true),
+            },
+            Err(error) => return Err(error).context("cannot seal the archive"),
         }
         Ok(false)
+    }
+
+    /// Returns the contents of `COMPLETE_RECOVERY_FILE` after a recovery to `epoch`.
+    fn encode_complete_recovery(&self, epoch: u64) -> anyhow::Result<Vec<u8>> {
+        let source = self.list_sources().find(|source| source.archive.is_some()).unwrap_or(self);
+        Ok(serde_json::to_vec(&(epoch, source.get_position()?))?)
     }
 
     async fn read_blob(&self, hash: Hash) -> anyhow::Result<Option<Bytes>> {
@@ -304,6 +314,7 @@ impl RecoverySource {
     /// The caller makes the blobs durable. An archive is sealed only after all of it has been read.
     pub async fn write_data_directories(
         &self,
+        cluster_directory: &Path,
         replicas: &[(NodeConfig, PathBuf)],
         epoch: u64,
         wait_ms: u64,
@@ -311,7 +322,12 @@ impl RecoverySource {
     ) -> anyhow::Result<BackupSummary> {
         let directories: Vec<_> = replicas.iter().map(|(_, path)| path.join(BLOB_DIRECTORY)).collect();
         let missing_hashes = self.write_blobs(&directories).await?;
-        let commands = self.list_first_commands(epoch, wait_ms, self.seal_archive().await?, administrator)?;
+        let record_path = cluster_directory.join(COMPLETE_RECOVERY_FILE);
+        let is_complete = self.seal_archive(epoch, &record_path).await?;
+        // An interrupted recovery can have written the file for the same epoch.
+        let record = if is_complete { self.encode_complete_recovery(epoch)? } else { b"null".into() };
+        write_atomically(&record_path, &record, PRIVATE_MODE)?;
+        let commands = self.list_first_commands(epoch, wait_ms, is_complete, administrator)?;
         let peers: Vec<_> = replicas.iter().map(|(node, path)| (node.to_peer(), path.clone())).collect();
         let is_latest_attachment = self.archive.as_ref().is_some_and(|(archive, _)| archive.is_at_attached_location());
         create_epoch(&self.ledger, epoch, &commands, is_latest_attachment, &peers)?;
@@ -382,7 +398,10 @@ impl RecoverySource {
         let summary =
             OriginSummary { decision_index: self.ledger.get_state()?.chain.index, is_complete, ledger_checksum };
         let origin = [RecoveryCommand::RecordOrigin(position), RecoveryCommand::RecordOriginSummary(summary)];
-        let records = origin.into_iter().chain(offers).map(Command::Recovery);
+        // The archive still appears complete until this epoch has written to it.
+        let outage =
+            is_complete.then_some(RecoveryCommand::BeginArchiveOutage(self.ledger.summarize_archived_state()?));
+        let records = origin.into_iter().chain(outage).chain(offers).map(Command::Recovery);
         Ok([start.with_administrator(administrator, now_ms)].into_iter().chain(records).collect())
     }
 }

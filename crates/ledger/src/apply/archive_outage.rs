@@ -16,9 +16,9 @@ impl Ledger<'_> {
     pub(super) fn begin_archive_outage(&mut self, archived: ArchivedState) -> Outcome<()> {
         self.end_archive_outage()?;
         let current = self.store.summarize_archived_state()?;
-        // Such an archive never counts as complete.
+        // `find_incompleteness` rejects such an archive, wherever it ends.
         let has_archived_run = current.publishing_runs.iter().any(|run| archived.publishing_runs.contains(run));
-        if has_archived_run || self.state.restore.is_some() || !self.has_version_6_rules() {
+        if has_archived_run || archived.is_restoring && current.is_restoring || !self.has_version_6_rules() {
             return Ok(());
         }
         let is_archived = |entry: &RegistryEntry| entry.position.1 <= archived.decision_index;

@@ -3,15 +3,19 @@
 //! An unreachable archive cannot record that it is behind. A recovery from it continues the version numbers once over
 //! half of each task's archived sites have reported no later decision. So during an outage, no run publishes a version
 //! before half of some task's archived sites have stored such a decision. Any majority then includes one of these
-//! *witnesses*. See `journal/decisions/cluster/archive-outage-witnesses.md`.
+//! *witnesses*.
+//!
+//! An outage begins with the archive's suspension, and with a recovery from a complete archive. `find_incompleteness` rejects
+//! each archive that a version can have followed in any other way. See `journal/decisions/cluster/archive-outage-witnesses.md`.
 
 use std::collections::BTreeMap;
 
 use pessimist_types::SiteId;
+use pessimist_types::field_format::AddedField;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::Table;
-use crate::{Queries, ReadStore, StoreResult, TaskId, TaskQueries};
+use crate::{LedgerState, Queries, ReadStore, StoreResult, TaskId, TaskQueries};
 
 /// The task's last run when an experiment was announced, or 0 if a run was active. The start of an experiment publishes a
 /// copy, so this decision precedes it.
@@ -32,6 +36,8 @@ pub struct ArchivedState {
     /// The last run of each task whose next version needs no further decision. A recovery from such a state continues
     /// the numbers only if all sites report.
     pub publishing_runs: Vec<(TaskId, u64)>,
+    #[serde(default, with = "AddedField::<100>")]
+    pub is_restoring: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -65,7 +71,27 @@ pub trait ArchiveOutageQueries: ReadStore {
                 publishing_runs.push((task, state.last_run));
             }
         }
-        Ok(ArchivedState { decision_index: self.get_state()?.chain.index, publishing_runs })
+        let LedgerState { chain, restore, .. } = self.get_state()?;
+        Ok(ArchivedState { decision_index: chain.index, publishing_runs, is_restoring: restore.is_some() })
+    }
+
+    /// For a recovery to `epoch` from an archive that ends with this ledger, returns why a version without witnesses can
+    /// have followed it. The archive is a complete source only if there is no such cause.
+    ///
+    /// `is_repeated` tells that the recovery to `epoch - 1` had this archive as a complete source.
+    fn find_incompleteness(&self, epoch: u64, is_repeated: bool) -> StoreResult<Option<&'static str>> {
+        let (state, archived) = (self.get_state()?, self.summarize_archived_state()?);
+        let causes = [
+            (state.version.ledger < 6, "release 0.4.0 wrote the archive, and may have continued without it"),
+            // An outdated root can issue an epoch twice, but the sites that have reported to the first refuse the second.
+            (
+                epoch != state.epoch + 1 && !is_repeated,
+                "another recovery has followed the archive, and may have continued without it",
+            ),
+            (archived.is_restoring, "a recovery was in progress"),
+            (!archived.publishing_runs.is_empty(), "a run was active, or an experiment was the last to be requested"),
+        ];
+        Ok(causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause)))
     }
 
     fn lacks_outage_witnesses(&self) -> StoreResult<bool> {

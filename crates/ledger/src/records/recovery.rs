@@ -111,6 +111,7 @@ pub enum RecoveryCommand {
     /// Follows `RecordOrigin`.
     RecordOriginSummary(OriginSummary),
     /// Follows every entry that the archive can have while it still appears current, and precedes its suspension.
+    /// It also follows a `Start` from a `SealedArchive`, which the new epoch may never reach.
     BeginArchiveOutage(ArchivedState),
     /// Records the last decision that each of these sites has stored.
     ConfirmOutageWitnesses { decision_indexes: BTreeMap<SiteId, u64> },

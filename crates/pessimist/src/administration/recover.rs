@@ -174,7 +174,7 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
         .iter()
         .map(|node| (node.clone(), staging.get_path().join(get_directory(&node.name)).join("data")))
         .collect();
-    let summary = source.write_data_directories(&data_directories, epoch, wait_ms, describe_user()).await?;
+    let summary = source.write_data_directories(path, &data_directories, epoch, wait_ms, describe_user()).await?;
     cluster.install_staging(staging)?;
     remove_pending_seal(path)?;
     if is_root_new {

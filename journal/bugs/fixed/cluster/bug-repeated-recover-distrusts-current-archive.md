@@ -6,6 +6,6 @@ Case: `repeated-recover-distrusts-current-archive`. **Found by** a tester of the
 
 **Cause.** An archive counted as complete only for the directly following epoch.
 
-**Fix.** That rule is deleted: an epoch in between shows in the archive, on a replica or at a reporting site. See [the decision](../../../decisions/cluster/incomplete-sources.md).
+**Fix.** An epoch in between does not count if it was recovered from the same complete archive, since it publishes nothing without witnesses. See [the decision](../../../decisions/cluster/archive-outage-witnesses.md).
 
 **Test.** `test_numbers_continue_beside_a_silent_site_only_if_no_run_was_active`, and `complete_source_continues_the_numbers_with_a_majority_unless_a_site_has_more`.

@@ -25,10 +25,14 @@ impl Harness {
 
     /// Returns the next version after an unforced recovery from this archive, if `copies` suffice to end it.
     fn recover_next_version(&self, copies: &[SiteCopy]) -> Option<u64> {
-        let is_complete = self.store.summarize_archived_state().unwrap().publishing_runs.is_empty();
+        self.recover_in_epoch(1, copies)
+    }
+
+    fn recover_in_epoch(&self, epoch: u64, copies: &[SiteCopy]) -> Option<u64> {
+        let is_complete = self.store.find_incompleteness(epoch, false).unwrap().is_none();
         let source = if is_complete { SourceKind::SealedArchive } else { SourceKind::Backup };
         let mut ledger = self.clone();
-        ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
+        ledger.apply_recovery(RecoveryCommand::Start { epoch, wait_ms: WAIT_MS, source, now_ms: 0 });
         ledger.return_copies(copies, true);
         ledger.apply_command(Command::Recovery(RecoveryCommand::Finish { force: false, now_ms: 0 })).ok()?;
         Some(ledger.get_state().next_version)
@@ -181,4 +185,56 @@ fn announcement_ends_with_the_next_run_and_is_void_during_one() {
         ledger.apply_recovery(RecoveryCommand::AnnounceExperiment);
         ledger.apply_valid(ledger.create_experiment());
     }
+}
+
+#[test]
+fn numbers_skip_if_another_recovery_has_followed_the_archive() {
+    // A report to a recovery stores no decision, so the sites return the same in both cases.
+    let archive = create_backup();
+    let copies = poll_sites(&archive, 0..2);
+    assert_eq!(archive.recover_in_epoch(1, &copies), Some(3));
+    assert!(archive.recover_in_epoch(2, &copies).unwrap() > 2 * EPOCH_STRIDE);
+    assert_eq!(archive.recover_in_epoch(2, &poll_sites(&archive, 0..3)), Some(3));
+}
+
+#[test]
+fn numbers_skip_if_the_archive_ends_before_the_upgrade_that_demands_witnesses() {
+    let mut archive = Harness::with_version_1(0);
+    archive.apply_valid(crate::upgrade::create_upgrade(5));
+    (0..3).for_each(|index| archive.enrol_site(index, &format!("key {index}")));
+    archive.complete_fleet_run(&[101.0, 102.0]);
+    assert!(archive.recover_next_version(&poll_sites(&archive, 0..2)).unwrap() > EPOCH_STRIDE);
+    assert_eq!(archive.recover_next_version(&poll_sites(&archive, 0..3)), Some(3));
+}
+
+#[test]
+fn recovery_that_resumes_as_the_archive_fails_needs_witnesses() {
+    let backup = create_backup();
+    let mut restoring = backup.start_recovery(1);
+    restoring.begin_outage(&restoring.clone());
+    assert!(!restoring.lacks_witnesses());
+
+    let archived = backup.recover_with(1, &poll_sites(&backup, 0..3));
+    let (mut ledger, head) = (archived.clone(), backup.get_state().chain);
+    ledger.apply_recovery(RecoveryCommand::Reopen { head: ChainHead { index: head.index + 1, ..head }, now_ms: 0 });
+    assert!(ledger.get_state().restore.is_some());
+    ledger.begin_outage(&archived);
+    assert!(ledger.lacks_witnesses());
+}
+
+#[test]
+fn epoch_that_has_not_reached_its_complete_archive_needs_witnesses() {
+    let archive = create_backup();
+    assert_eq!(archive.store.find_incompleteness(2, true).unwrap(), None);
+    let (mut ledger, source) = (archive.clone(), SourceKind::SealedArchive);
+    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
+    ledger.begin_outage(&archive);
+    ledger.confirm_witnesses(0..3);
+    ledger.return_copies(&poll_sites(&archive, 1..3), true);
+    ledger.finish_recovery(false);
+    ledger.start_run("task", 1);
+    ledger.confirm_witnesses([2]);
+    assert!(ledger.lacks_witnesses());
+    ledger.confirm_witnesses([0]);
+    assert!(!ledger.lacks_witnesses());
 }
