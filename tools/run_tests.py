@@ -18,6 +18,7 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 # The tests of these crates have deadlines in real time. All others get only the CPU time that would be idle.
 REAL_TIME_CRATES = {
     "agent",
+    "archive",
     "consensus",
     "control",
     "coordinator",
