@@ -279,6 +279,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failover-drops-release](bugs/fixed/cluster/bug-failover-drops-release.md): A change of the leader in a run's last round dropped the release
 - [fast-clock-at-restore-blocks-next-restore](bugs/fixed/cluster/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore)
 - [fast-site-clock-repeats-renewal](bugs/fixed/cluster/bug-fast-site-clock-repeats-renewal.md): A site whose clock is far ahead renews its certificate every 10 s
+- [fault-test-reboot-keeps-file-system](bugs/fixed/cluster/bug-fault-test-reboot-keeps-file-system.md): The fault test's reboot keeps the old file system
 - [first-backup-not-durable](bugs/fixed/cluster/bug-first-backup-not-durable.md): A first backup did not sync its new directories
 - [first-tls-user-limits-curves](bugs/fixed/cluster/bug-first-tls-user-limits-curves.md): The first TLS client of a process decided which curves all could use
 - [forbidden-release-after-restore](bugs/fixed/cluster/bug-forbidden-release-after-restore.md): After a restore, a policy outside the task's new limits kept the release

@@ -5,7 +5,9 @@ The kernel then marks the unwritten pages clean, which `failing_fsync.c` cannot 
 
 import asyncio
 import contextlib
+import shutil
 import subprocess
+import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -22,6 +24,7 @@ USED_BYTES_PER_VOLUME = 128 << 20
 OUTAGE_SECONDS = 4
 # The coordinator's `REGISTRATION_BATCH_SIZE`: one request then adds one Raft entry of about 9 kB.
 SITES_PER_ENTRY = 1000
+UNMOUNT_TIMEOUT_SECONDS = 60
 
 
 def run_tool(*arguments: object) -> None:
@@ -30,16 +33,32 @@ def run_tool(*arguments: object) -> None:
 
 @contextlib.contextmanager
 def mount_file_system(directory: Path, *arguments: object) -> Iterator[None]:
+    """Creates `directory` as the mount point, and deletes it afterwards."""
+    directory.mkdir()
     run_tool("mount", *arguments, directory)
     try:
         yield
     finally:
         # A reference command can outlive its replica. `mount -o loop` detaches the device after the last user.
         run_tool("umount", "--lazy", directory)
+        # Each sandbox that has started meanwhile, also of another test, has a copy of the mount. This detaches them.
+        directory.rmdir()
+
+
+@contextlib.contextmanager
+def mount_image(image_path: Path, directory: Path) -> Iterator[None]:
+    """Returns once the kernel has closed the file system. Until then, a mount would reuse its cache and its errors."""
+    with mount_file_system(directory, "-o", "loop", image_path):
+        yield
+    deadline = time.monotonic() + UNMOUNT_TIMEOUT_SECONDS
+    while subprocess.check_output(["losetup", "--associated", image_path]):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{image_path} is still in use {UNMOUNT_TIMEOUT_SECONDS} s after its unmount")
+        time.sleep(0.05)
 
 
 class ThinPool:
-    """A tmpfs of sparse images. Each is mounted over one replica's disk, and holds a copy of its data directory."""
+    """A tmpfs of sparse images. Each is mounted as one replica's data directory."""
 
     def __init__(self, directory: Path, replicas: list[Replica]) -> None:
         self._directory, self._replicas = directory, replicas
@@ -49,7 +68,7 @@ class ThinPool:
         return self._directory / f"{replica.name}.img"
 
     def _mount_volume(self, replica: Replica) -> None:
-        self._volume_mounts.enter_context(mount_file_system(replica.disk, "-o", "loop", self._get_image_path(replica)))
+        self._volume_mounts.enter_context(mount_image(self._get_image_path(replica), replica.data_directory))
 
     def create_volumes(self) -> None:
         """Allocates the journal and the static metadata in the pool, and releases only the free blocks."""
@@ -60,9 +79,11 @@ class ThinPool:
             run_tool("fallocate", "--length", VOLUME_BYTES, image_path)
             run_tool("mv", replica.data_directory, copy_path)
             self._mount_volume(replica)
-            run_tool("fstrim", replica.disk)
-            run_tool("mv", copy_path, replica.data_directory)
-            run_tool("sync", "--file-system", replica.disk)
+            (replica.data_directory / "lost+found").rmdir()
+            run_tool("fstrim", replica.data_directory)
+            run_tool("cp", "-a", "--no-target-directory", copy_path, replica.data_directory)
+            shutil.rmtree(copy_path)
+            run_tool("sync", "--file-system", replica.data_directory)
 
     def remount_volumes(self) -> None:
         """Drops the page cache, as a reboot does."""
@@ -94,7 +115,6 @@ async def use_thin_pool(injector: Injector) -> AsyncIterator[ThinPool]:
     await injector.wait_for_repair()
     replicas, directory = injector.replicas, injector.deployment.directory / "pool"
     output_offsets = [len(replica.read_output()) for replica in replicas]
-    directory.mkdir(exist_ok=True)
     size_bytes = VOLUME_BYTES + len(replicas) * USED_BYTES_PER_VOLUME
     with mount_file_system(directory, "-t", "tmpfs", "-o", f"size={size_bytes}", "pool"):
         pool = ThinPool(directory, replicas)
