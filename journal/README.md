@@ -310,6 +310,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
 - [isolated-old-majority](bugs/fixed/cluster/bug-isolated-old-majority.md): An old majority's work after an override (J11)
 - [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
+- [large-fleet-upload-never-resumes](bugs/fixed/cluster/bug-large-fleet-upload-never-resumes.md): In a fleet of 1,000 sites, an agent never resumed a broken upload
 - [large-heartbeat-stalls-cluster](bugs/fixed/cluster/bug-large-heartbeat-stalls-cluster.md): One site's large heartbeat stalled the cluster, even after its revocation
 - [large-heartbeat](bugs/fixed/cluster/bug-large-heartbeat.md): One large heartbeat broke the replicas' pings
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`

@@ -23,6 +23,8 @@ use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, Uploa
 const CHUNK_BYTES: usize = 64 * 1024;
 /// The slowest supported link for large uploads, 1 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 125_000;
+/// The failed patches of one upload after which a large fleet's site sends the whole file, which can be resumed.
+const MAX_FAILED_PATCH_COUNT: usize = 2;
 
 #[derive(Clone, Default)]
 pub(super) struct PatchBases {
@@ -67,6 +69,7 @@ impl Client {
     ) -> Result<Upload, ClientError> {
         let path = &format!("/v1/sites/{site}/uploads/{round}");
         let (hash, size_bytes, contents) = (Hash::digest_bytes(&contents), contents.len() as u64, &contents);
+        let failed_patch_count = &AtomicUsize::new(0);
         let result = self.run_with_failover(|address| {
             let is_retry = std::mem::replace(&mut is_retry, true);
             let transfer = async move |address: &str| {
@@ -84,11 +87,16 @@ impl Client {
                         offset = status.received_bytes.min(size_bytes);
                     }
                     // There the usual cause of a retry is a busy node, which whole files would make busier.
-                    if (!is_retry || self.is_multiplexed())
-                        && (offset, previous_offset) == (0, None)
-                        && let Some(upload) = self.send_patch(address, path, query, contents, unsent_bytes).await?
-                    {
-                        return Ok(upload);
+                    let can_repeat_patch =
+                        self.is_multiplexed() && failed_patch_count.load(Ordering::Relaxed) < MAX_FAILED_PATCH_COUNT;
+                    if (!is_retry || can_repeat_patch) && (offset, previous_offset) == (0, None) {
+                        let result = self.send_patch(address, path, query, contents, unsent_bytes).await;
+                        if matches!(result, Err(Failure::Transient(_))) {
+                            failed_patch_count.fetch_add(1, Ordering::Relaxed);
+                        }
+                        if let Some(upload) = result? {
+                            return Ok(upload);
+                        }
                     }
                     let activity = Activity::new(Duration::ZERO);
                     let request = match contents.len() {
