@@ -5,7 +5,8 @@
 The first round took 45 of a night's 69 s with 120 sites on 32 cores. The cores are [busy for 98% of it](../../measurements/first-round.md), so each site had to do less.
 The target was a third less than 0.4.0, at no lower score. Moving work behind the first upload would not shorten the night, and was not built.
 
-**The target was missed.** With AVX2 the round is about 5% shorter, and the night's CPU time is unchanged. Fewer steps reached the third, but ruined small `hard` fleets.
+**The target was missed.** With AVX2 the round is about 5% shorter, and the night's CPU time is unchanged. Fewer steps with shorter Adam decays reached the third, but ruined small `hard` fleets.
+With today's decays they gained 28%, and three small `hard` fleets of six lost about 20 points.
 
 ## Changes that keep every bit
 
@@ -83,7 +84,45 @@ These are the last scores of its fleets, `hard` with 12 sites at scale 0.1:
 | That commit's steps, today's decays | 46 | |
 | At most 69% of the steps, today's decays | 51 | |
 
-So the short memory does the harm, and not the step count. The likely reason is that it clips the gradients of rare large costs, which a policy then stops avoiding. That was not traced.
+So the short memory causes this collapse. The likely reason is that it clips the gradients of rare large costs, which a policy then stops avoiding. That was not traced.
+
+## Fewer steps with today's decays: measured, and not kept
+
+This variant lowers the default `dynamics_step_count` from 1,600 to 1,050, caps a teacher's base step count at 1,000 instead of 2,000, and halves `MAX_CLONING_ROW_COUNT`.
+It was chosen before any of the following runs. `benchmarks.night` alternated between the builds on 32 idle cores with AVX2, with 120 sites and seed 66101:
+
+| Three runs each | 0.4.0 | Fewer steps |
+|---|---|---|
+| First round, s | 52.0, 47.1, 47.8 | 34.2, 35.9, 34.6 |
+| Night, s | 83.5, 77.9, 78.6 | 65.6, 67.6, 66.9 |
+| Night's CPU seconds | 2,107, 1,925, 1,966 | 1,573, 1,620, 1,612 |
+| Score | 62.2 | 64.8 |
+
+The median first round is 28% shorter, which is less than the target. Small fleets ran `pessimist compare --no-check` with AVX2, against `a9f61992`:
+
+| Form | Sites | Scale | Seed | Score before, after | With only the dynamics model's steps reduced |
+|---|---|---|---|---|---|
+| `hard` | 4 | 0.5 | 66005 | 0, -22 | -23 |
+| `hard` | 6 | 0.1 | 66010 | -21, -6 | -15 |
+| `hard` | 8 | 0.2 | 66006 | 10, 4 | -5 |
+| `hard` | 12 | 0.1 | 66001 | 40, 21 | 17 |
+| `hard` | 12 | 0.1 | 66015 | 18, 32 | 32 |
+| `hard` | 24 | 0.1 | 66014 | 40, 17 | |
+| `standard` | 4 | 0.5 | 66007 | 39, 42 | |
+| `standard` | 8 | 0.2 | 66011 | 62, 58 | |
+| `standard` | 12 | 0.1 | 66002 | 47, 38 | |
+| `standard` | 16 | 0.1 | 66016 | 56, 56 | |
+| `field` | 4 | 1 | 66008 | 13, 11 | |
+| `field` | 6 | 0.5 | 66003 | 59, 59 | |
+| `field` | 10 | 0.3 | 66012 | 31, 28 | |
+
+The mean change is -4 points, with a standard error of 3, and the differences in `hard` come from the dynamics model. The variation between two fits with equal step counts
+was not measured, so these fleets neither prove a loss nor exclude one of 10 points. At 4, 6 and 12 `buildings` (seeds 66009, 66004 and 66013), the site policies'
+cost change went from -0.4 to -0.5%, from -10.6 to -9.4%, and from -7.7 to -7.5%.
+
+Three of the 22 tests in `crates/experiment/tests/compare.rs` failed. In `policy_keeps_its_peak_score_without_a_check`, seed 0 ended 11 points below its peak, where 5 are allowed.
+The other two share a fleet of 4 sites at scale 0.01, which released nothing. They set `dynamics_step_count` themselves, so the teachers cause that.
+The 21 Python tests of nights and row disclosure that ran kept their results. The other Rust suites were not run to the end.
 
 ## Tried and not kept
 
@@ -92,5 +131,4 @@ So the short memory does the harm, and not the step count. The likely reason is 
 ## What stands in the way
 
 With AVX2, the two product kernels now take 57% of a site's time, and SiLU and Adam 8%. No change that keeps the bits can gain a third.
-Fewer steps with today's decays remain untested at full size, and so do the halved teachers by themselves. They would save about as much as the removed commit,
-with a reward error near 1.4 times today's, and need paired scores that include small `hard` fleets.
+Fewer steps cost nothing at 120 sites on the seeds above, but are not shown to be safe in small fleets. Step counts that fall with the number of sites were not tried.
