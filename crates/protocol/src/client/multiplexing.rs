@@ -82,6 +82,8 @@ impl Client {
     /// Ends a demotion only after the node has answered a ping, so that no round waits for sites that return to a dead
     /// node. The random delay keeps its sites from returning at once.
     pub(super) fn probe_demoted_nodes(&self) {
+        let addresses = self.credentials.get_replica_addresses();
+        self.lock_failure_times().retain(|address, _| addresses.contains(address));
         for (address, failed_at) in self.lock_failure_times().iter_mut().filter(|_| self.is_multiplexed()) {
             if failed_at.elapsed() > DEMOTION_DURATION.mul_f64(rand::random_range(0.5..1.5)) {
                 *failed_at = Instant::now();
@@ -94,5 +96,25 @@ impl Client {
                 });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClientOptions;
+    use crate::pki::{Authority, Identity, Role};
+
+    #[tokio::test]
+    async fn removed_node_is_not_probed() {
+        let (directory, addresses) = (tempfile::tempdir().unwrap(), ["127.0.0.1:1".to_owned()]);
+        let (authority, identity) = (Authority::generate_self_signed().unwrap(), Identity::new(Role::Site, "north"));
+        let credentials = authority.issue_credentials(directory.path(), &identity, &addresses, Duration::from_hours(1));
+        let client = Client::new(credentials.unwrap(), ClientOptions::default()).unwrap();
+        client.active_site_count.store(MIN_MULTIPLEXED_SITE_COUNT, Ordering::Relaxed);
+        client.demote_node(&addresses[0]);
+        client.demote_node("127.0.0.1:2");
+        client.probe_demoted_nodes();
+        assert_eq!(Vec::from_iter(client.lock_failure_times().keys().cloned()), addresses);
     }
 }
