@@ -81,5 +81,5 @@ fn file_without_a_context_stays_while_a_quarter_of_the_sites_is_absent() {
     };
     // A kept network is rounded again in the new run's coordinates.
     let changes = [&[0, 7][..], &[7], &[]].map(measure_change);
-    assert_eq!(changes.map(|change| change < 0.1), [true, false, false], "changes {changes:?}");
+    assert_eq!(changes.map(|change| change < 0.02), [true, false, false], "changes {changes:?}");
 }

@@ -205,10 +205,13 @@ pub(super) fn compute_seal_time(
         // A site's first cycle has no `remaining_ms`, so a wait for its end would be unbounded. Its elapsed time only
         // lengthens the rounds, even if its work is stale, so that the run does not use up its rounds before the site
         // can take part. The site may hang, so this stops once the cycle exceeds `quorum_ms + straggler_cap_ms`.
-        if progress.remaining_ms.is_none() && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
+        // So does a large fleet's stale cycle whose merge is due, or short rounds would end before the next one begins.
+        let is_work_stale = is_stale(progress.base_version, round.base_version);
+        let is_pacing = progress.remaining_ms.is_none() || is_work_stale && is_merge_due && is_large_fleet(round);
+        if is_pacing && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
             first_cycles.push((cycle_ms, is_merge_due));
         }
-        if is_stale(progress.base_version, round.base_version) {
+        if is_work_stale {
             continue;
         }
         let arrival_ms = to_round_time(seen_at_ms.saturating_add(remaining_ms));

@@ -132,6 +132,26 @@ fn large_fleet_waits_for_its_slowest_site_only_until_a_run_has_merged_it_once() 
 }
 
 #[test]
+fn stale_cycle_lengthens_a_large_fleets_round_only_if_its_sites_merge_is_due() {
+    for (run_round_count, expected_ms) in [(8, 10_000), (20, 0)] {
+        let mut ledger = Harness::with_sites(200);
+        ledger.start_run("task", run_round_count);
+        ledger.open_round();
+        (0..4).for_each(|_| ledger.complete_round(1..200, 100.0));
+        ledger.record_uploads(1..200);
+        let (opened_at_ms, mut planner) = (ledger.now_ms, Planner::default());
+        let is_sealed = |&time_ms: &u64| {
+            let progress = describe_work(1, 5_000, 15_000)(time_ms).map(|(_, progress)| progress);
+            let activity = SiteActivity { seen_at_ms: opened_at_ms + time_ms, progress };
+            let input =
+                PlannerInput { now_ms: activity.seen_at_ms, activity: &BTreeMap::from([(get_site_id(0), activity)]) };
+            matches!(planner.plan_next_action(&ledger.store, &input).unwrap(), Action::Propose(_))
+        };
+        assert_eq!((0..).step_by(1000).find(is_sealed), Some(expected_ms), "{run_round_count} rounds");
+    }
+}
+
+#[test]
 fn round_without_a_quorum_is_refused_at_the_timeout_or_once_too_few_sites_are_active() {
     let mut ledger = Harness::with_open_round(10);
     let mut small_ledger = ledger.clone();
