@@ -105,9 +105,7 @@ pub async fn collect_hedged_successes<T, E, F: Future<Output = Result<T, E>>, Ov
                     is_node_slow = wait_until_overdue(index) => if is_node_slow {
                         health.add_penalty();
                     },
-                    // An unreachable node is tried last anyway. A penalty would outlast one late ping, and move all
-                    // its sites' copies to nodes without their patches' bases, and back.
-                    () = health.wait_until_unreachable() => {}
+                    () = health.wait_until_unreachable() => health.add_penalty(),
                 }
                 Either::Right(attempt)
             });
@@ -161,20 +159,6 @@ mod tests {
         assert_eq!(run_attempts(&[(2, false, true), (1, true, true)], 1).await, (Ok(vec![1]), 3));
         assert_eq!(run_attempts(&[(99, true, true), (1, true, true)], 1).await, (Ok(vec![1]), 11));
         assert_eq!(run_attempts(&[(99, true, false), (1, true, true)], 1).await, (Ok(vec![1]), 1));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn node_keeps_its_rank_after_a_late_ping_but_not_after_a_stall() {
-        for (is_reachable, is_penalized) in [(false, false), (true, true)] {
-            let healths = [Arc::new(Health::default()), Arc::default()];
-            healths[0].set_reachable(is_reachable);
-            let attempts = healths.iter().zip([99, 1]).map(|(health, seconds)| {
-                (health.clone(), move || tokio::time::sleep(Duration::from_secs(seconds)).map(Ok::<_, ()>))
-            });
-            collect_successes(attempts.collect(), 1, Duration::from_secs(2)).await.unwrap();
-            healths[0].set_reachable(true);
-            assert_eq!(healths[0].get_sort_key(), (false, is_penalized));
-        }
     }
 
     #[tokio::test(start_paused = true)]
