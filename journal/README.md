@@ -200,6 +200,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
+- [slow-site-not-merged-once](bugs/open/bug-slow-site-not-merged-once.md): Above 125 sites, one slow site is often never merged
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [upload-on-unreachable-replica-is-lost](bugs/open/bug-upload-on-unreachable-replica-is-lost.md): An upload is rejected as lost although an unreachable replica has it (open)
@@ -403,6 +404,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [released-agent-misses-second-rotation](bugs/fixed/cluster/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation
 - [released-score-not-confirmed](bugs/fixed/cluster/bug-released-score-not-confirmed.md): The leader alone scored the released version
 - [removal-drops-last-model-copy](bugs/fixed/cluster/bug-removal-drops-last-model-copy.md): `nodes remove` dropped the last intact copy of a model
+- [removed-node-dialled-forever](bugs/fixed/cluster/bug-removed-node-dialled-forever.md): In a fleet of 1,000 sites, an agent kept connecting to a removed node
 - [removed-task-returns-without-name](bugs/fixed/cluster/bug-removed-task-returns-without-name.md): A removed task returned from a recovery without its name
 - [rename-beside-staged-release](bugs/fixed/cluster/bug-rename-beside-staged-release.md): The first task could be renamed while its pilots had a candidate
 - [renewal-overwrites-copied-credentials](bugs/fixed/cluster/bug-renewal-overwrites-copied-credentials.md): A renewal overwrote the credentials of a rotation

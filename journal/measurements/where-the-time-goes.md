@@ -165,7 +165,7 @@ The limit counts 95% of the sites. For the 88% that were merged, the ratio is 2.
 
 Nine of the last ten sites are ordinary machines, which were last in the queue of downloads. The generators used 81% of their cores, so some of the wait is theirs.
 
-## What stands in the way
+## What stood in the way of 0.4.0
 
 1. **CPU spread over every request**, at 4.2 ms an upload against a roofline of 0.6. Scoring is 1.2 ms of it, and no other part exceeds an eighth.
 2. **The serial end of a round** takes 0.9 s against 0.2. The merge on the leader is 0.65 s of it.
@@ -182,3 +182,93 @@ On separate machines at 40 ms and 0.5% loss, 0.4.0 needed 476 s for this night, 
 3. How near to their network's limit are 50,000 sites with six shards?
 
 The first two need three replicas of 8 cores and six generators of 4. The third needs six more nodes, and twice the generators.
+
+### Setup
+
+The shipped binary with default settings, and so with segments of 1,200 bytes. Each replica has its own virtual machine, with 8 cores and 20,000 descriptors, and the sites are at 40 ms with 0.5% loss each way.
+Both builds replay their own recording of the same 24 buildings, with the same training times. The new build is `1abe17bb`, and its seeds were not used for tuning. Rounds count from opening to opening.
+In every run below, each receipt has its outcome, and `audit` passed.
+
+The machines' network is a tunnel with a cost for each packet. On earlier machines of this kind, `iperf3` moved 50 to 85 MB/s through a replica, in both directions together; a review had measured 117.
+Processors differ by up to a factor of two, and the host took up to 19% of a replica's time, and 40% of one shard's.
+
+**The limit.** The least congested night needed 52 kB at the interfaces for each upload, polls and ACKs included. For 30 rounds of 14,250 uploads that is 7.4 GB a replica, or 87 s at 85 MB/s.
+The first training and 0.4 s a round add 17 s, so the limit is **104 s**, or 80 s at 117 MB/s. The disks needed about 45 s at 320 MB/s, beside that.
+
+### 15,000 sites, beside 0.4.0
+
+Each pair ran on its own nine machines, in the order shown.
+
+| Seed | Build | Night, s | Merged: mean, least | Merged a second | Seal to opening, s | kB, packets an upload | CPU an upload, ms | Raft term | Copies sent; resent whole |
+|---|---|---|---|---|---|---|---|---|---|
+| 11 | 0.4.0 | 432 | 86, 64% | 893 | 2.34 | 242, 310 | 5.8 | 8 | |
+| | New | **118** | 98, 96% | 3,715 | 0.61 | 52, 73 | 2.7 | 1 | 1.01; 0.04 |
+| 12 | New | **173** | 99, 97% | 2,575 | 0.93 | 72, 95 | 3.2 | 1 | 1.03; 0.18 |
+| | 0.4.0 | 451 | 87, 67% | 869 | 1.90 | 253, 329 | 6.1 | 15 | |
+| 13, profiled | 0.4.0 | 666 | 85, 63% | 572 | 2.90 | 278, 384 | 10.2 | 22 | |
+| | New | **173** | 99, 97% | 2,564 | 0.79 | 58, 81 | 3.8 | 1 | 1.03; 0.08 |
+
+The night takes 26 to 38% of 0.4.0's time, and 1.1 to 1.7 times the limit (1.5 to 2.2 at 117 MB/s). The next tables are of seed 13.
+
+| End of the phase in the median later round, s | 0.4.0: 50% | 90% | Last | New: 50% | 90% | Last |
+|---|---|---|---|---|---|---|
+| Notice the round | 0.34 | 0.98 | 20.8 | 0.32 | 0.86 | 4.72 |
+| Download | 2.98 | 10.4 | 35.5 | 1.51 | 3.03 | 5.61 |
+| Train | 3.04 | 10.4 | 35.5 | 1.57 | 3.10 | 6.54 |
+| Upload until acknowledged | 14.8 | 21.9 | 45.2 | 2.47 | 3.65 | 7.23 |
+| Quorum; seal; publication | | | 12.7; 17.9; 21.2 | | | 2.5; 4.0; 4.8 |
+| First round's acknowledgements | 21.4 | 40.4 | 81.1 | 8.12 | 12.2 | 15.4 |
+| Fetch the release, after the night | 2.63 | 4.69 | 19.5 | 1.51 | 1.77 | 3.54 |
+
+| Request, s | 0.4.0: p50 | p99 | New: p50 | p99 |
+|---|---|---|---|---|
+| Download, with its admission | 2.32 | 20.5 | 1.11 | 4.39 |
+| Upload | 10.5 | 32.1 | 0.82 | 5.65 |
+| Poll, beyond its wait | 1.03 | 12.1 | 0.46 | 2.06 |
+
+| Share of a replica's cores until 90% are acknowledged | Computing | Sending | Files and disk wait | Idle | Tunnel and host | Interface, MB/s |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 20% | 2% | 2% | 46% | 30% | 54 |
+| New | 43% | 2% | 1% | 33% | 22% | 56 |
+
+The interfaces are as busy as before, and now carry four times as many uploads. **The last sites waited for the others:** 97% of the last 1% are ordinary machines, which waited 2 s longer for their turn in the window.
+
+The steps, each one run of 4 to 10 rounds on other machines, so they include much of the first round. Each decision has its own changes' gains, where they were measured:
+[traffic](../decisions/cluster/site-traffic.md), [seal](../decisions/cluster/seal-follows-arrivals.md), [serial end](../decisions/cluster/serial-end.md), [overload](../decisions/cluster/overload.md) and [requests](../decisions/cluster/request-cost.md).
+
+| Build | Adds | Merged a second: 15,000 | 40,000 | 50,000 with shards |
+|---|---|---|---|---|
+| `23ac4c06` | Pings without heartbeats | 1,029, at 74% | | |
+| `ec66c36d` | Patches as copies, the grid, the seal, the window | 2,036, at 98% | 862 | |
+| `84d410a9` | Retained bases, turns by count, a shorter merge | 2,047 | 2,074 | 1,139 |
+| `6cbed850` | No lookup rereads a large page | | | 3,285 and 3,115 |
+| With `ebf81655`, since reverted | No penalty after a late ping | | | 3,047, on the machines of the 3,115 |
+
+### More sites, and faults
+
+One run each, on different machines.
+
+| Load | Duration, s | Later rounds, s | Least merged | Merged a second; in each fifth of the later rounds | Peak GB of a node: first fifth, last | Descriptors |
+|---|---|---|---|---|---|---|
+| 30,000 | 596 | 6 to 20 | 96% | 3,081; 3,109, 3,466, 4,016, 3,055, 2,617 | 2.1, 2.8 | 13,948 |
+| 40,000 | 662 | 12 to 25 | 96% | 2,187; 2,075, 2,349, 2,277, 2,776, 2,236 | 2.2, 3.0 | 19,000 |
+| 50,000, six shards | 384 | 8 to 20 | 96% | 3,810 | 2.1 in all | 11,934 |
+
+None had an election. The shards' limit, counted as above, is 162 s, so they need 2.4 times that.
+
+| Fault for 15 s at half the quorum | 15,000 sites, usual round 5 s: that round and the next two, s | 40,000 sites, usual round 19 s |
+|---|---|---|
+| The leader is paused | 11.6, 9.1, 7.7 | 32.9, 31.3; then cancelled by the benchmark's timeout |
+| The leader is killed | 8.3, 6.8, 7.2 | 46.7, 35.3, 20.7 |
+| A follower is stopped for 90% of the time | 11.7, 8.6, 5.3 | Not run |
+
+120 uploads of 20 MB took 18.3 to 20.2 s in four rounds on two clusters, without an election. The review's limit was 20 s, and its 0.4.0 needed 44 s; that build was not run again.
+
+### What stands in the way
+
+1. **A copy that changes its holder loses its patch's base**, and costs 44 kB instead of 5. That happens to 4 to 18% of the copies on three replicas, and to a third or more with six shards, whose uploads need 105 kB. It is also most of a fault's cost.
+   I blamed the penalty of 10 s after one late ping. But without it, 236,000 copies were resent instead of 222,000, so the cause is still unknown. Preferring the base's holders is untried, since the ledger forgets them when a round closes.
+2. **Polls and ACKs** are over half of the bytes. An upload has 1.6 to 2.6 polls, and more in a longer round, which lengthens it further.
+3. **The first round** takes 12 to 14 s, since its uploads have no base.
+4. **The serial end** is 0.6 to 0.9 s of a round with 15,000 sites, and 2.0 s of 12 with shards. So the shards' network limits them before the leader does.
+5. **Memory grows by 15 to 40% in ten minutes** with 30,000 and 40,000 sites. The cause is not traced.
