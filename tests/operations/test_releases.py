@@ -52,7 +52,7 @@ def test_new_column_with_a_constraint_is_left_to_the_operator(fleet):
 
 
 def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fleet):
-    for score, expected_published_count in [(1000, 3), (979, 0), (981, 3)]:
+    for score, expected_status in [(1000, "published"), (979, "refused"), (981, "published")]:
         # Only the initial policy has no coverage. Every other policy keeps its first score.
         script = f"""grep -q coverage "$1" || {{ echo 999; exit; }}
             path={fleet.control_directory}/score-$(b2sum <"$1" | cut -c 1-16)
@@ -62,7 +62,11 @@ def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fle
         fleet.activate_task({"check.sh": script})
         fleet.settings["seed"] = score
         fleet.run_command("runs", "start", "--rounds", 3, "--settings", json.dumps(fleet.settings), "--wait")
-        assert fleet.run_command("runs", "list")[0]["published_count"] == expected_published_count
+        rounds = fleet.run_command("runs", "show")["rounds"]
+        assert len(rounds) == 3
+        outcomes = {(record["candidate_score"], record["status"]) for record in rounds}
+        # A step below the model's grid leaves the policy, and so its score, unchanged.
+        assert outcomes | {(1000, "published")} == {(score, expected_status), (1000, "published")}
 
 
 def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
