@@ -244,6 +244,17 @@ The steps, each one run of 4 to 10 rounds on other machines, so they include muc
 | `6cbed850` | No lookup rereads a large page | | | 3,285 and 3,115 |
 | With `ebf81655`, since reverted | No penalty after a late ping | | | 3,047, on the machines of the 3,115 |
 
+### Loopback
+
+Three alternating runs of each build on one idle machine with 32 cores, seed 21.
+
+| Build | Night, s | Least merged | Merged a second | Seal to opening, s | Slowest round, s | CPU an upload, ms |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 106, 107, 105 | 67 to 71% | 3,225, 3,203, 3,251 | 0.87 to 0.92 | 31 to 32 | 3.4 |
+| New | 107, 102, 113 | 96% | 4,176, 4,382, 3,961 | 0.64 to 0.71 | 4.8 to 5.2 | 2.7 to 2.9 |
+
+The medians differ by a factor of 1.295, and the night is no shorter: its rounds hold 99.7% of the sites instead of 76%.
+
 ### More sites, and faults
 
 One run each, on different machines.
