@@ -73,12 +73,12 @@ fn list_rewards(log: &Log) -> Vec<(i64, f32)> {
     rows.map(|row| (log.timestamps[row] / 300_000_000, log.rewards[row])).collect()
 }
 
-/// The load varies by 1 within an interval of the meter, and a reading is up to `resolution` too low.
+/// A reading is up to `resolution` too low.
 #[track_caller]
 fn assert_true_rewards(log: &Log, min_transition_count: usize, resolution: f32) {
     let rewards: Vec<_> = list_rewards(log).into_iter().map(|(_, reward)| reward).collect();
     assert!(rewards.len() >= min_transition_count, "{} transitions", rewards.len());
-    assert!(rewards.iter().all(|reward| (reward + 1.0).abs() < 0.8 + resolution / 12.0), "{rewards:?}");
+    assert!(rewards.iter().all(|reward| (reward + 1.0).abs() < 1e-4 + resolution / 12.0), "{rewards:?}");
     let sum_error = rewards.iter().map(|reward| reward + 1.0).sum::<f32>();
     assert!(sum_error.abs() < 0.1 + resolution, "the sum is wrong by {sum_error}");
 }
