@@ -220,6 +220,8 @@ class Deployment:
         return Replica(self.cluster, name, self.power_loss_probability, self.power_loss_seed)
 
     def start_agent(self, name: str) -> None:
+        # A lease outlasts its directory, so an earlier cluster at this path can have left one.
+        self.cluster.reboot_site(f"sites/{name}")
         self.agents[name] = Process(self.cluster, f"sites/{name}", "site", "--config", "site.toml")
         write_site_log(self.agents[name].directory / "log.csv", has_gain=len(self.agents) == 1)
         self.agents[name].start_process()
@@ -231,8 +233,8 @@ class Deployment:
         return await self.run_operator_command(*arguments, "--config", str(replica.directory / "coordinator.toml"))
 
     def stop_processes(self) -> None:
-        for agent in self.agents.values():
-            agent.kill_process()
+        for name in self.agents:
+            self.cluster.reboot_site(f"sites/{name}")
         for replica in (self.replicas | self.shards | self.excluded_nodes).values():
             replica.kill_and_unmount()
         self._network_manager.shutdown()
