@@ -224,6 +224,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
 - [backup-drops-forgotten-model](bugs/fixed/cluster/bug-backup-drops-forgotten-model.md): A backup's intact copy of a forgotten model could not be recovered
 - [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one
+- [backup-fails-during-election](bugs/fixed/cluster/bug-backup-fails-during-election.md): `backup` failed if the quorum was away for a moment
 - [backup-fails-forever-after-lost-model](bugs/fixed/cluster/bug-backup-fails-forever-after-lost-model.md): After a restore that lost an old model, every `backup` exited with 1
 - [backup-fails-on-scratch-files](bugs/fixed/cluster/bug-backup-fails-on-scratch-files.md): `backup` failed if a file of the task directory disappeared
 - [backup-of-0-4-0-loses-later-records](bugs/fixed/cluster/bug-backup-of-0-4-0-loses-later-records.md): `backup` replaced a later backup that release 0.4.0 had written
@@ -280,6 +281,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failover-drops-release](bugs/fixed/cluster/bug-failover-drops-release.md): A change of the leader in a run's last round dropped the release
 - [fast-clock-at-restore-blocks-next-restore](bugs/fixed/cluster/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore)
 - [fast-site-clock-repeats-renewal](bugs/fixed/cluster/bug-fast-site-clock-repeats-renewal.md): A site whose clock is far ahead renews its certificate every 10 s
+- [fault-test-reads-earlier-lease](bugs/fixed/cluster/bug-fault-test-reads-earlier-lease.md): A fault campaign read the lease of an earlier cluster
 - [fault-test-reboot-keeps-file-system](bugs/fixed/cluster/bug-fault-test-reboot-keeps-file-system.md): The fault test's reboot keeps the old file system
 - [first-backup-not-durable](bugs/fixed/cluster/bug-first-backup-not-durable.md): A first backup did not sync its new directories
 - [first-tls-user-limits-curves](bugs/fixed/cluster/bug-first-tls-user-limits-curves.md): The first TLS client of a process decided which curves all could use

@@ -17,25 +17,28 @@ def network():
         yield manager.Network()
 
 
-def call_outside_election(cluster, name, path):
-    """A leader with a faulty disk passes the leadership on, and no node is ready until the election has ended."""
+def call_while_led(cluster, name, path, expected_kind):
+    """No node is ready during an election, which follows a fault of the leader's disk, or while the leader stalls."""
+    markers = ["no leader is known", '{kind="not_joined"} 1']
+    if expected_kind != "no_quorum":
+        markers += ["no contact with a quorum", "cannot connect to the leader", '{kind="no_quorum"} 1']
 
     def get_reply():
         status, body = cluster.call_node(name, path)
-        return None if "no leader is known" in body or '{kind="not_joined"} 1' in body else (status, body)
+        return None if any(marker in body for marker in markers) else (status, body)
 
-    return wait_until(get_reply, f"a reply to {path} outside an election")
+    return wait_until(get_reply, f"a reply to {path} while {name} has a leader")
 
 
 def check_problem(cluster, name, kind, is_ready):
     message = cluster.wait_for_problem(name, kind)
     for command in (["status"], ["nodes", "list"]):
         assert re.search(f"^{name} .*{re.escape(message[:12])}", cluster.run_process(*command).stdout, re.MULTILINE)
-    status, body = call_outside_election(cluster, name, "/v1/ready")
+    status, body = call_while_led(cluster, name, "/v1/ready", kind)
     assert (status, bool(body) and message in json.loads(body)["message"]) == (
         (204, False) if is_ready else (503, True)
     )
-    metrics = call_outside_election(cluster, name, "/metrics")[1]
+    metrics = call_while_led(cluster, name, "/metrics", kind)[1]
     assert f'node_problem{{kind="{kind}"}} 1' in metrics and f"node_ready {int(is_ready)}." in metrics
     return message
 

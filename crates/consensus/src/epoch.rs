@@ -3,17 +3,23 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{ConnectionRefused, TimedOut};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
 use pessimist_ledger::{Command, Response, decode_value, encode_value};
 use pessimist_protocol::runtime::run_blocking;
 
 use crate::archive::create_recovery_payload;
+use crate::lifecycle::RETRY_DELAY;
 use crate::network::{Transport, is_closed_reply};
 use crate::startup::{apply_initial_entries, create_membership};
 use crate::storage::{BufferedDatabase, Database, Fault, FaultLatch, write_recovered_state};
 use crate::types::{Cluster, Identity, Proposal, generate_id};
 use crate::{Config, Error, LedgerView, Peer};
+
+/// A healthy majority has a leader within this time.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Opens the file that [`download_ledger`] wrote, and verifies every page. It needs write access to the file.
 pub fn open_ledger_file(path: &Path) -> Result<LedgerView, Error> {
@@ -21,31 +27,46 @@ pub fn open_ledger_file(path: &Path) -> Result<LedgerView, Error> {
 }
 
 /// Atomically replaces `path` with a linearizable copy of the running cluster's ledger.
+///
+/// While a replica runs, it waits up to `QUORUM_TIMEOUT` for an election to end or a stalled quorum to return.
 pub async fn download_ledger(config: &Config, path: &Path) -> Result<(), Error> {
     let transport = Transport::new(&config.credentials, None);
     let peers: Vec<_> =
         [&config.node].into_iter().chain(config.peers.iter().filter(|peer| **peer != config.node)).collect();
-    let reports = futures::future::join_all(peers.iter().map(|peer| transport.fetch_report(&peer.consensus_address)));
-    let mut last_error = Error::Unavailable("no replica is running".into());
-    for (peer, report) in peers.iter().zip(reports.await) {
-        let target = match report {
-            Ok(report) => report.get_identity(),
-            Err(error) if is_closed_reply(&error) || matches!(error.kind(), TimedOut | ConnectionRefused) => None,
-            Err(error) => {
-                last_error = Error::Unavailable(format!("replica {:?} gives no report: {error}", peer.name));
-                None
+    let deadline = Instant::now() + QUORUM_TIMEOUT;
+    loop {
+        let reports = join_all(peers.iter().map(|peer| transport.fetch_report(&peer.consensus_address))).await;
+        let (mut last_error, mut may_recover) = (Error::Unavailable("no replica is running".into()), false);
+        for (peer, report) in peers.iter().zip(reports) {
+            let target = match report {
+                Ok(report) => report.get_identity(),
+                Err(error) if is_closed_reply(&error) || matches!(error.kind(), TimedOut | ConnectionRefused) => {
+                    may_recover |= error.kind() != ConnectionRefused;
+                    None
+                }
+                Err(error) => {
+                    last_error = Error::Unavailable(format!("replica {:?} gives no report: {error}", peer.name));
+                    None
+                }
+            };
+            let Some(target) = target else { continue };
+            match transport.download_ledger(&peer.consensus_address, target, path.into()).await {
+                Ok(staged) => {
+                    let path = path.to_path_buf();
+                    return Ok(run_blocking(move || staged.persist_database(&path).map(drop)).await?);
+                }
+                Err(error) => {
+                    may_recover |= matches!(error, Error::Unavailable(_));
+                    last_error = error;
+                }
             }
-        };
-        let Some(target) = target else { continue };
-        match transport.download_ledger(&peer.consensus_address, target, path.into()).await {
-            Ok(staged) => {
-                let path = path.to_path_buf();
-                return Ok(run_blocking(move || staged.persist_database(&path).map(drop)).await?);
-            }
-            Err(error) => last_error = error,
         }
+        if !may_recover || Instant::now() >= deadline {
+            return Err(last_error);
+        }
+        tracing::debug!("no replica sent its ledger: {last_error}");
+        tokio::time::sleep(RETRY_DELAY).await;
     }
-    Err(last_error)
 }
 
 /// Writes the first Raft state of `epoch` into the data directory of each replica: `ledger`, after `commands`.
