@@ -182,7 +182,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
-- [kept-value-gets-new-quality](bugs/open/bug-kept-value-gets-new-quality.md): A stored value that the response lacks gets the response's quality
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
 - [offset-conversion-needs-approval](bugs/open/bug-offset-conversion-needs-approval.md): The mean of a unit conversion with an offset needs approval
 - [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): A seasonal price at two steps needs approval
@@ -600,6 +599,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [inch-marks-lose-stored-rows](bugs/fixed/site/bug-inch-marks-lose-stored-rows.md): Two inch marks joined the rows between them
 - [interrupted-fetch-skips-partial-day](bugs/fixed/site/bug-interrupted-fetch-skips-partial-day.md): An interrupted fetch left the last stored day incomplete
 - [kept-file-conflicts-with-correction](bugs/fixed/site/bug-kept-file-conflicts-with-correction.md): A file that could not be merged kept superseded rows
+- [kept-value-gets-new-quality](bugs/fixed/site/bug-kept-value-gets-new-quality.md): A stored value that the response lacked got the response's quality
 - [kept-value-gets-new-unit](bugs/fixed/site/bug-kept-value-gets-new-unit.md): A stored value that the response lacked got the response's unit
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
@@ -629,7 +629,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-held-agent-misses-second-rollback](bugs/fixed/site/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (agent no longer supported)
 - [one-duplicate-makes-flag-a-key](bugs/fixed/site/bug-one-duplicate-makes-flag-a-key.md): One repeated reading made a flag part of the merge key
 - [opc-ua-backfill-lost](bugs/fixed/site/bug-opc-ua-backfill-lost.md): Backfilled OPC UA values were skipped
+- [opc-ua-certificate-race](bugs/fixed/site/bug-opc-ua-certificate-race.md): Two first starts could pair one OPC UA key with another's certificate
 - [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
+- [opc-ua-history-trains-on-substituted-values](bugs/fixed/site/bug-opc-ua-history-trains-on-substituted-values.md): OPC UA history trained on substituted values
+- [opc-ua-ignores-long-timeout](bugs/fixed/site/bug-opc-ua-ignores-long-timeout.md): OPC UA ignored a long `source.timeout_seconds`
+- [opc-ua-omits-value-at-start](bugs/fixed/site/bug-opc-ua-omits-value-at-start.md): OPC UA history omitted the value in force at `source.start`
 - [opc-ua-source-time-ahead-hides-stale-value](bugs/fixed/site/bug-opc-ua-source-time-ahead-hides-stale-value.md): An OPC UA timestamp in the future kept a stale value current
 - [opc-ua-unit-ignored](bugs/fixed/site/bug-opc-ua-unit-ignored.md): A node's `EngineeringUnits` were ignored
 - [opc-ua-unit-relabels-history](bugs/fixed/site/bug-opc-ua-unit-relabels-history.md): A node's new unit was applied to its stored history
@@ -645,6 +649,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
 - [pooler-prepared-statement](bugs/fixed/site/bug-pooler-prepared-statement.md): Only the first fetch through PgBouncer succeeded
 - [pooler-read-only-leak](bugs/fixed/site/bug-pooler-read-only-leak.md): A fetch through PgBouncer made other clients' connections read-only
+- [postgres-refuses-servers-that-psql-accepts](bugs/fixed/site/bug-postgres-refuses-servers-that-psql-accepts.md): A fetch refused PostgreSQL servers that `psql` accepts
 - [prepared-setpoint-stops-control](bugs/fixed/site/bug-prepared-setpoint-stops-control.md): `control` refused to start with the next task's output
 - [prepared-task-suspends-control](bugs/fixed/site/bug-prepared-task-suspends-control.md): Preparing a task suspended a running `control`
 - [present-unit-relabels-stored-rows](bugs/fixed/site/bug-present-unit-relabels-stored-rows.md): A source that prints each tag's present unit relabelled the stored readings

@@ -17,7 +17,7 @@ POSTGRES_DIRECTORY = max(Path("/usr/lib/postgresql").glob("*/bin/initdb"), defau
 
 
 def create_certificate(directory: Path, name: str) -> Path:
-    """Returns a self-signed certificate for localhost, made as PostgreSQL's manual describes."""
+    """Returns a self-signed certificate with the alternative name localhost."""
     options = ["-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost", "-nodes", "-days", "2"]
     paths = ["-keyout", f"{name}.key", "-out", f"{name}.crt"]
     subprocess.run(["openssl", "req", "-x509", *options, *paths], cwd=directory, check=True, capture_output=True)

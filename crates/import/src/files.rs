@@ -109,6 +109,8 @@ pub const FETCH_DIRECTORY: &str = "fetched";
 /// They are UTF-8 CSV with decimal points, whatever the syntax of the site's exports. Each line of that file names a
 /// column of text, whose numbers the source has formatted itself.
 pub const TYPED_SOURCE_EXTENSION: &str = "typed";
+/// Follows a fetched value that was entered by hand or is at a limit. It is a valid setpoint, but no measurement.
+pub const SUBSTITUTED_SUFFIX: &str = " (substituted)";
 
 /// Returns `None` unless the file at `path` is from a typed source.
 pub(crate) fn read_text_column_names(path: &str) -> Option<Vec<String>> {

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::normalize_name;
+
 /// The default reads a file whose columns have the task's names and units. `docs/logs.md` describes each setting.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -39,6 +41,13 @@ pub struct LogFormat {
 impl LogFormat {
     pub fn is_reward_summed(&self) -> bool {
         matches!(self.reward_aggregation, Some(RewardAggregation::Sum))
+    }
+
+    /// Whether `cell` in the column `column_name` makes import drop its row's readings.
+    pub fn is_bad_quality(&self, column_name: &str, cell: &str) -> bool {
+        // Each tag may have a column of its own, such as `load_quality`.
+        self.quality_column.as_ref().is_some_and(|name| normalize_name(column_name).ends_with(&normalize_name(name)))
+            && !self.good_quality.iter().any(|good| good.matches_text(cell))
     }
 
     pub(crate) fn has_tag(&self, task_column: &str) -> bool {

@@ -41,7 +41,7 @@ pub use column_names::{is_same_column_name, is_unit_column_name, split_column_un
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
 pub use feed_observer::{FeedObserver, LineSummary};
-pub use files::{FETCH_DIRECTORY, TYPED_SOURCE_EXTENSION, list_log_files, strip_log_extensions};
+pub use files::{FETCH_DIRECTORY, SUBSTITUTED_SUFFIX, TYPED_SOURCE_EXTENSION, list_log_files, strip_log_extensions};
 pub use format::LogFormat;
 pub use import::{READING_COLUMN_PREFIX, RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log};
 pub use limits::{LimitEntry, Limits, PlantAction};

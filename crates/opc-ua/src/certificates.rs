@@ -15,6 +15,10 @@ const VALIDITY_DAYS: u32 = 20 * 365;
 /// function writes a world-readable key and a certificate that expires after a year.
 pub fn create_client_certificate(pki_directory: &Path) -> anyhow::Result<PathBuf> {
     let store = CertificateStore::new(pki_directory);
+    // The agent and `control` share the directory, and one's key must not end up beside the other's certificate.
+    std::fs::create_dir_all(pki_directory)?;
+    let lock = std::fs::File::open(pki_directory)?;
+    lock.lock().with_context(|| format!("cannot lock {}", pki_directory.display()))?;
     if !store.own_certificate_path().exists() {
         let (certificate, key) = X509::cert_and_pkey(&X509Data {
             key_size: 2048,
@@ -52,4 +56,22 @@ pub fn trust_server_certificate(pki_directory: &Path, certificate: &X509) -> any
 
 pub fn read_server_certificate(path: &Path) -> anyhow::Result<X509> {
     CertificateStore::read_cert(path).map_err(|cause| anyhow!(cause))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_first_starts_get_one_certificate() {
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(3));
+        let read_certificate = || {
+            barrier.wait();
+            std::fs::read(create_client_certificate(directory.path()).unwrap()).unwrap()
+        };
+        let certificates = std::thread::scope(|scope| {
+            [(); 3].map(|()| scope.spawn(read_certificate)).map(|thread| thread.join().unwrap())
+        });
+        assert!(certificates.iter().all(|certificate| *certificate == certificates[0]));
+    }
 }

@@ -41,6 +41,11 @@ impl TryFrom<NodeEntry> for Node {
 }
 
 impl Node {
+    /// A value that may stay constant forever, such as a price, may also be entered by hand.
+    pub fn must_be_measured(&self) -> bool {
+        self.max_age_seconds != Some(f64::INFINITY)
+    }
+
     pub fn has_namespace_uri(&self) -> bool {
         self.namespace_uri.is_some()
     }

@@ -48,6 +48,8 @@ pub struct SessionOptions {
     pub pki_directory: PathBuf,
     /// The config's table of these settings, for error messages.
     pub table_name: &'static str,
+    /// Replaces the library's limit of 60 s, and extends the session timeout, since a busy server answers no keep-alive.
+    pub request_timeout: Option<Duration>,
 }
 
 pub struct OpenSession {
@@ -115,7 +117,7 @@ fn explain_refusal(status: StatusCode, certificate_path: &Path, table_name: &str
 
 async fn list_endpoints(options: &SessionOptions) -> Result<(Client, Vec<EndpointDescription>)> {
     // `select_endpoint` pins the certificate, and the library verifies that the server holds its key.
-    let client = ClientBuilder::new()
+    let client = (options.request_timeout.into_iter().fold(ClientBuilder::new(), ClientBuilder::request_timeout))
         .application_name(APPLICATION_NAME)
         .application_uri(APPLICATION_URI)
         .session_name(APPLICATION_NAME)
@@ -127,7 +129,7 @@ async fn list_endpoints(options: &SessionOptions) -> Result<(Client, Vec<Endpoin
         .max_chunk_count(MAX_MESSAGE_BYTES / MIN_CHUNK_BYTES)
         .max_array_length(MAX_ARRAY_LENGTH)
         .session_retry_limit(0)
-        .session_timeout(SESSION_TIMEOUT_MS)
+        .session_timeout(SESSION_TIMEOUT_MS + options.request_timeout.unwrap_or_default().as_millis() as u32)
         .client()
         .map_err(|causes| anyhow!(causes.join("; ")))?;
     let endpoints = (client.get_server_endpoints_from_url(options.url.as_str()).await)

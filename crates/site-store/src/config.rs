@@ -183,7 +183,9 @@ impl SiteConfig {
             }
         }
         let base_directory = path.parent().unwrap_or(Path::new(""));
-        config.source.iter_mut().for_each(|source| source.base_directory = base_directory.into());
+        if let Some(source) = &mut config.source {
+            (source.base_directory, source.format) = (base_directory.into(), config.format.clone());
+        }
         let paths = config.logs.iter_mut().chain([&mut config.credentials_directory, &mut config.data_directory]);
         for path in paths.filter(|path| !path.as_os_str().is_empty()) {
             *path = base_directory.join(&*path);

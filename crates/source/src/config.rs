@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
-use pessimist_import::FETCH_DIRECTORY;
+use pessimist_import::{FETCH_DIRECTORY, LogFormat};
 use pessimist_opc_ua::Node;
 use serde::Deserialize;
 
@@ -43,6 +43,8 @@ pub struct SourceConfig {
     pub wait_timeout: Duration,
     /// The base of relative paths, and the command's working directory.
     pub base_directory: PathBuf,
+    /// The site's `[format]`, which names the quality flags.
+    pub format: LogFormat,
 }
 
 #[derive(Deserialize)]
@@ -123,6 +125,7 @@ fn parse_table(value: toml::Value) -> Result<SourceConfig> {
         wait_timeout: parse_duration("wait_seconds", table.wait_seconds.unwrap_or(DEFAULT_WAIT_SECONDS))?,
         password_file: table.password_file,
         base_directory: PathBuf::new(),
+        format: LogFormat::default(),
     })
 }
 

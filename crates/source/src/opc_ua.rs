@@ -6,14 +6,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::{Timestamp, ToSpan};
 use opcua::client::HistoryReadAction;
 use opcua::types::{
     AccessLevelType, AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, ByteString, DataValue,
     DateTime, EUInformation, HistoryData, HistoryReadValueId, NodeClass, NodeId, ObjectId, ReadRawModifiedDetails,
     ReadValueId, ReferenceDescription, ReferenceTypeId, StatusCode, TimestampsToReturn, Variant,
 };
-use pessimist_opc_ua::{OpenSession, SessionOptions, TICKS_PER_SECOND};
+use pessimist_import::SUBSTITUTED_SUFFIX;
+use pessimist_opc_ua::{OpenSession, SessionOptions, TICKS_PER_SECOND, check_measurement};
 
 use crate::config::{SourceConfig, SourceKind};
 use crate::fetch::{Source, apply_timeout};
@@ -22,6 +24,8 @@ use crate::url::SourceUrl;
 
 const PAGE_SIZE: usize = 5000;
 const UNIX_EPOCH_TICKS: i64 = 11_644_473_600 * TICKS_PER_SECOND;
+/// The search for the value in force at `source.start` goes back 2 to this power of days.
+const MAX_LOOKBACK_EXPONENT: u32 = 12;
 const MAX_BROWSED_NODE_COUNT: usize = 20_000;
 
 /// The source uses the client certificate of `control`, so that a server has to trust only one.
@@ -38,23 +42,42 @@ pub(crate) fn create_options(
         login: url.user.clone().map(|user| (user, password.unwrap_or_default())),
         pki_directory: data_directory.join("control/opc-ua"),
         table_name: "source",
+        request_timeout: None,
     })
+}
+
+struct HistoryNode {
+    tag: String,
+    id: NodeId,
+    /// Empty if the node states none.
+    unit: String,
+    must_be_measured: bool,
 }
 
 pub(crate) struct OpcUaSource {
     session: OpenSession,
-    /// Each tag with its node, and the unit that the node states or else nothing.
-    nodes: Vec<(String, NodeId, String)>,
+    nodes: Vec<HistoryNode>,
     timeout: Duration,
+    start: Date,
 }
 
-/// A status text makes import drop the reading, and end its hold.
-fn format_value(data: &DataValue) -> String {
-    match data.value.as_ref().filter(|_| data.status().is_good()) {
-        Some(Variant::Boolean(value)) => u8::from(*value).to_string(),
-        Some(Variant::Float(value)) => value.to_string(),
-        Some(Variant::String(text)) => text.as_ref().into(),
-        value => value.and_then(Variant::as_f64).map_or("Bad".into(), |value| value.to_string()),
+impl HistoryNode {
+    /// A status text makes import drop the reading, and end its hold. Only import knows whether the tag is a setpoint,
+    /// for which a substituted value counts.
+    fn format_value(&self, data: &DataValue) -> String {
+        let status = data.status();
+        let number = match data.value.as_ref().filter(|_| status.is_good() && status != StatusCode::GoodNoData) {
+            Some(Variant::Boolean(value)) => Some(u8::from(*value).to_string()),
+            Some(Variant::Float(value)) => Some(value.to_string()),
+            Some(Variant::String(text)) => Some(text.as_ref().into()),
+            value => value.and_then(Variant::as_f64).map(|value| value.to_string()),
+        };
+        let is_substituted = self.must_be_measured && check_measurement(status).is_err();
+        number.map_or("Bad".into(), |number| number + if is_substituted { SUBSTITUTED_SUFFIX } else { "" })
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot read the history of source.nodes.{}", self.tag)
     }
 }
 
@@ -83,6 +106,8 @@ impl OpcUaSource {
         };
         let certificate_path = server_certificate.as_ref().map(|path| config.base_directory.join(path));
         let options = create_options(url, password, certificate_path, data_directory)?;
+        // `apply_timeout` expires first, and names the setting.
+        let options = SessionOptions { request_timeout: Some(config.timeout + Duration::from_secs(1)), ..options };
         let namespaces_path = config.get_row_directory(data_directory).with_extension("namespaces.json");
         let points: Vec<_> = nodes.values().collect();
         let session =
@@ -93,9 +118,14 @@ impl OpcUaSource {
             let node_id = node.resolve_id(&session.namespaces)?;
             let unit = apply_timeout(config.timeout, read_unit(&session, &node_id)).await?;
             let unit = unit.with_context(|| format!("cannot read the unit of source.nodes.{tag}"))?;
-            resolved_nodes.push((tag.clone(), node_id, unit));
+            resolved_nodes.push(HistoryNode {
+                tag: tag.clone(),
+                id: node_id,
+                unit,
+                must_be_measured: node.must_be_measured(),
+            });
         }
-        Ok(Self { nodes: resolved_nodes, session, timeout: config.timeout })
+        Ok(Self { nodes: resolved_nodes, session, timeout: config.timeout, start: config.start })
     }
 
     pub async fn close_session(self) {
@@ -194,6 +224,24 @@ impl OpcUaSource {
         }
         Ok(())
     }
+
+    /// Returns the last value before `source.start`. Not every server returns a bounding value, or reads backward.
+    async fn find_preceding_value(&self, node_id: &NodeId) -> Result<Option<DataValue>> {
+        let (mut last_value, mut end) = (None, self.start);
+        for exponent in 0..=MAX_LOOKBACK_EXPONENT {
+            let start = self.start - (1 << exponent).days();
+            let keep_value = |_, data: &DataValue| {
+                last_value = Some(data.clone());
+                Ok(())
+            };
+            self.read_history(node_id, Period { start, end }, keep_value).await?;
+            if last_value.is_some() {
+                break;
+            }
+            end = start;
+        }
+        Ok(last_value)
+    }
 }
 
 fn convert_to_ticks(period: Period) -> [i64; 2] {
@@ -203,23 +251,34 @@ fn convert_to_ticks(period: Period) -> [i64; 2] {
 impl Source for OpcUaSource {
     async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
         let mut writer = csv::Writer::from_writer(output);
-        let column_count = 3 + usize::from(self.nodes.iter().any(|(_, _, unit)| !unit.is_empty()));
+        let column_count = 3 + usize::from(self.nodes.iter().any(|node| !node.unit.is_empty()));
         writer.write_record(&["timestamp", "tag", "value", "unit"][..column_count])?;
-        for (tag, node_id, unit) in &self.nodes {
-            let write_value = |time: Timestamp, data: &DataValue| {
-                Ok(writer.write_record(&[&time.to_string(), tag, &format_value(data), unit][..column_count])?)
+        let mut write_value = |node: &HistoryNode, time: Timestamp, data: &DataValue| {
+            Ok(writer
+                .write_record(&[&time.to_string(), &node.tag, &node.format_value(data), &node.unit][..column_count])?)
+        };
+        let mut first_times = vec![None; self.nodes.len()];
+        for (node, first_time) in self.nodes.iter().zip(&mut first_times) {
+            let handle_value = |time, data: &DataValue| {
+                first_time.get_or_insert(time);
+                write_value(node, time, data)
             };
-            let result = self.read_history(node_id, period, write_value).await;
-            result.with_context(|| format!("cannot read the history of source.nodes.{tag}"))?;
+            self.read_history(&node.id, period, handle_value).await.with_context(|| node.describe_failure())?;
+        }
+        // A value that is stored on change is still in force at the log's first row.
+        if let Some(&time) = first_times.iter().flatten().min().filter(|_| period.start == self.start) {
+            for (node, _) in self.nodes.iter().zip(&first_times).filter(|(_, first_time)| **first_time != Some(time)) {
+                let value = self.find_preceding_value(&node.id).await.with_context(|| node.describe_failure())?;
+                value.iter().try_for_each(|data| write_value(node, time, data))?;
+            }
         }
         Ok(writer.flush()?)
     }
 
     async fn has_rows(&mut self, period: Period) -> Result<bool> {
-        for (tag, node_id, _) in &self.nodes {
-            let result = self.read_range(node_id, convert_to_ticks(period)).await;
-            let (values, is_complete) =
-                result.with_context(|| format!("cannot read the history of source.nodes.{tag}"))?;
+        for node in &self.nodes {
+            let result = self.read_range(&node.id, convert_to_ticks(period)).await;
+            let (values, is_complete) = result.with_context(|| node.describe_failure())?;
             if !values.is_empty() || !is_complete {
                 return Ok(true);
             }

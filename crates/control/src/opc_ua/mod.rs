@@ -6,12 +6,12 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use node::{ServerClock, check_measurement, decode_value, encode_value};
+use node::{ServerClock, decode_value, encode_value};
 use opcua::types::{
     AttributeId, DataValue, NodeId, ReadValueId, ServerState, StatusCode, TimestampsToReturn, VariableId, Variant,
     VariantScalarTypeId, WriteValue,
 };
-use pessimist_opc_ua::{Node, OpenSession, SessionOptions, TICKS_PER_SECOND};
+use pessimist_opc_ua::{Node, OpenSession, SessionOptions, TICKS_PER_SECOND, check_measurement};
 use serde::Deserialize;
 
 use crate::connection::{Connection, ConnectionContext, Reading, WriteResponse};
@@ -115,6 +115,7 @@ impl Connection for OpcUaConnection {
             login: settings.login.as_ref().map(|login| load_login(login, context.config_directory)).transpose()?,
             pki_directory: context.state_directory.join("opc-ua"),
             table_name: "control.opc_ua",
+            request_timeout: None,
         };
         let namespaces_path = options.pki_directory.join("namespaces.json");
         Ok(Self {
@@ -143,9 +144,7 @@ impl Connection for OpcUaConnection {
         let decode_current_value = |((point, id), data): ((&&Node, NodeId), &DataValue)| {
             check_server_state(state)?;
             let value = decode_value(data)?;
-            // A value that may stay constant forever, such as a price or a setpoint, may also be entered by hand.
-            let must_be_measured = are_sensors && point.max_age_seconds != Some(f64::INFINITY);
-            if must_be_measured {
+            if are_sensors && point.must_be_measured() {
                 check_measurement(data.status())?;
             }
             let latest = self.confirmations.entry(id).or_default();

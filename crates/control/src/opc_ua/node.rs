@@ -1,6 +1,6 @@
 //! The conversion of OPC UA values.
 
-use opcua::types::{DataValue, DateTime, StatusCode, StatusCodeLimit, SubStatusCode, Variant, VariantScalarTypeId};
+use opcua::types::{DataValue, DateTime, Variant, VariantScalarTypeId};
 use pessimist_opc_ua::TICKS_PER_SECOND;
 
 use crate::connection::{Reading, require_finite};
@@ -61,26 +61,6 @@ pub fn decode_value(data: &DataValue) -> Reading {
     }
 }
 
-/// Fails unless the good `status` says that a sensor's value is its measurement. `is_good` tests only the severity.
-pub fn check_measurement(status: StatusCode) -> Result<(), String> {
-    use SubStatusCode::*;
-    let is_from_source = matches!(
-        status.sub_code(),
-        Good | GoodOverload
-            | GoodSubNormal
-            | GoodCascade
-            | GoodCascadeInitializationAcknowledged
-            | GoodCascadeInitializationRequest
-            | GoodCascadeNotInvited
-            | GoodCascadeNotSelected
-    );
-    match status.limit() {
-        _ if !is_from_source => Err(format!("the status is {status}, so the value is not measured")),
-        StatusCodeLimit::None => Ok(()),
-        limit => Err(format!("the status has the limit {limit:?}, so the value does not follow the process")),
-    }
-}
-
 /// A server rejects a value of any other type than the node's.
 pub fn encode_value(value: BoundedValue, data_type: VariantScalarTypeId) -> Result<Variant, String> {
     let variant = match data_type {
@@ -98,6 +78,8 @@ pub fn encode_value(value: BoundedValue, data_type: VariantScalarTypeId) -> Resu
 
 #[cfg(test)]
 mod tests {
+    use opcua::types::StatusCode;
+
     use super::*;
 
     #[test]
@@ -109,24 +91,6 @@ mod tests {
         assert_eq!(encode_exact(85.5, VariantScalarTypeId::Float), Ok(Variant::Float(85.5)));
         for data_type in [VariantScalarTypeId::UInt16, VariantScalarTypeId::UInt64, VariantScalarTypeId::String] {
             assert!(encode_exact(-1.0, data_type).is_err(), "{data_type:?}");
-        }
-    }
-
-    #[test]
-    fn a_limited_edited_or_substituted_value_is_no_measurement() {
-        for status in [StatusCode::Good, StatusCode::GoodOverload, StatusCode::GoodCascade] {
-            assert_eq!(check_measurement(status), Ok(()), "{status}");
-        }
-        // The bits 8 and 9 hold the limit if bit 10 marks them as a data value's.
-        let limited = [0x500, 0x600, 0x700].map(StatusCode::from);
-        let substituted = [
-            StatusCode::GoodEdited,
-            StatusCode::GoodFaultStateActive,
-            StatusCode::GoodLocalOverride,
-            StatusCode::GoodNoData,
-        ];
-        for status in limited.into_iter().chain(substituted) {
-            assert!(status.is_good() && check_measurement(status).is_err(), "{status}");
         }
     }
 

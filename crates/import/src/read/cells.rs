@@ -11,7 +11,7 @@ use crate::error::quote_cell;
 use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE};
 use crate::settings::{FieldSettings, Settings};
 use crate::units::{Conversion, StatedUnit, find_conversion, is_known_unit, is_same_unit, is_unit_suffix};
-use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
+use crate::{ImportError, ImportErrorKind, ImportReport, SUBSTITUTED_SUFFIX, WarningKind};
 
 /// One column of a batch.
 pub(crate) enum Cells {
@@ -38,6 +38,7 @@ impl Cells {
 /// Decodes the cells of one tag in one file.
 pub(crate) struct CellDecoder<'a> {
     pub field: &'a Field,
+    settings: &'a Settings,
     tag_index: usize,
     tag: &'a FieldSettings,
     /// The conversion from the unit that the file states, or else from the tag's.
@@ -59,7 +60,16 @@ impl<'a> CellDecoder<'a> {
         let tag = &settings.tags[tag_index];
         let conversion = stated_conversion.unwrap_or(tag.conversion);
         let lacks_unit = stated_conversion.is_none() && tag.is_unit_undeclared;
-        Self { field: &settings.schema.fields[tag.field_index], tag_index, tag, conversion, lacks_unit, dialect, label }
+        Self {
+            field: &settings.schema.fields[tag.field_index],
+            settings,
+            tag_index,
+            tag,
+            conversion,
+            lacks_unit,
+            dialect,
+            label,
+        }
     }
 
     /// Returns the column's values if decoding would leave every one unchanged, which is the usual case in Parquet.
@@ -126,6 +136,20 @@ impl<'a> CellDecoder<'a> {
         let invalid = (INVALID, None);
         if cell.is_empty() {
             return (MISSING, None);
+        }
+        if let Some(number) = cell.strip_suffix(SUBSTITUTED_SUFFIX) {
+            if !self.settings.is_sensor(self.field) {
+                return self.decode_text(number, line, rows);
+            }
+            rows.report.add_warning(WarningKind::StatusText, Some(&self.field.name), || {
+                format!(
+                    "{}: {} was entered by hand or is at a limit; if it is no measurement, such as a price, give its \
+                     entry of source.nodes max_age_seconds = inf",
+                    self.label.describe_line(line),
+                    self.field.name
+                )
+            });
+            return invalid;
         }
         let has_fullwidth_digits = cell.contains(|character| ('０'..='９').contains(&character));
         if has_fullwidth_digits {

@@ -327,7 +327,8 @@ impl<'a> Fetch<'a> {
         name: &str,
     ) -> Result<bool> {
         let (may_be_cut, corrects_units) = (!source.has_only_tables(), self.config.corrects_units);
-        let rules = MergeRules { may_be_cut, corrects_units, ..MergeRules::default() };
+        let rules =
+            MergeRules { may_be_cut, corrects_units, format: Some(&self.config.format), ..MergeRules::default() };
         let (has_kept_rows, unconfirmed_line) = self.store_rows(file, name, rules)?;
         let Some(line) = unconfirmed_line else { return Ok(has_kept_rows) };
         let mut file = self.request_rows(source, period).await?;

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_import::{is_known_unit, is_same_unit, is_unit_column_name};
+use pessimist_import::{LogFormat, is_known_unit, is_same_unit, is_unit_column_name};
 
 use super::columns::{Column, decode_cell};
 use super::table::{is_number, is_zero, trim_cell};
-use super::{Cells, is_null};
+use super::{Cells, MergeRules, is_null};
 
 pub(super) struct CellMerger<'a> {
     columns: &'a [Column<'a>],
@@ -16,6 +16,7 @@ pub(super) struct CellMerger<'a> {
     /// The columns of both tables outside the key.
     reading_columns: Vec<usize>,
     corrects_units: Option<bool>,
+    format: Option<&'a LogFormat>,
     /// For a stored and a received unit, the numbers of converted readings and of those that recur unchanged.
     change_counts: BTreeMap<[&'a [u8]; 2], [usize; 2]>,
 }
@@ -25,17 +26,25 @@ impl<'a> CellMerger<'a> {
         columns: &'a [Column<'a>],
         received_count: usize,
         reading_columns: Vec<usize>,
-        corrects_units: Option<bool>,
+        MergeRules { corrects_units, format, .. }: MergeRules<'a>,
     ) -> Self {
         let is_unit_column = |&index: &usize| {
             columns[index].header_cells.first().is_some_and(|name| is_unit_column_name(&decode_cell(name)))
         };
         let unit_columns = (0..columns.len()).filter(is_unit_column).collect();
-        Self { columns, received_count, unit_columns, reading_columns, corrects_units, change_counts: BTreeMap::new() }
+        Self {
+            columns,
+            received_count,
+            unit_columns,
+            reading_columns,
+            corrects_units,
+            format,
+            change_counts: BTreeMap::new(),
+        }
     }
 
     /// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
-    /// unchanged reading. A converted column takes nothing from `stored`.
+    /// unchanged reading. A restored number keeps a bad quality flag. A converted column takes nothing from `stored`.
     pub fn complete_cells<'b: 'a>(&mut self, mut cells: Cells<'b>, stored: &Cells<'b>) -> Cells<'b> {
         let is_equal = |column: usize| trim_cell(cells[column]) == trim_cell(stored[column]);
         let is_restored = |column: usize| is_null(cells[column]) && is_number(stored[column]);
@@ -70,6 +79,15 @@ impl<'a> CellMerger<'a> {
                 self.change_counts.entry(units).or_default()[usize::from(has_same_numbers)] +=
                     usize::from(has_nonzero_number);
             }
+        }
+        if let Some(format) = self.format.filter(|_| has_restored_number) {
+            kept_columns.extend((0..self.received_count).filter(|&column| {
+                let name =
+                    self.columns[column].header_cells.first().filter(|_| self.columns[column].stored_index.is_some());
+                name.is_some_and(|name| {
+                    format.is_bad_quality(&decode_cell(name), &decode_cell(trim_cell(stored[column])))
+                })
+            }));
         }
         kept_columns.into_iter().for_each(|column| cells[column] = stored[column]);
         cells

@@ -24,7 +24,7 @@ use cells::CellMerger;
 use columns::{JoinedColumns, decode_cell, join_columns};
 use key::{extract_key, select_key_columns};
 use pessimist_files::read_if_present;
-use pessimist_import::is_same_column_name;
+use pessimist_import::{LogFormat, is_same_column_name};
 use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
 
 /// How exporters print a value that the source does not have.
@@ -46,6 +46,7 @@ pub(crate) struct MergeRules<'a> {
     pub confirmed_line: &'a [u8],
     /// See [`crate::SourceConfig::corrects_units`].
     pub corrects_units: Option<bool>,
+    pub format: Option<&'a LogFormat>,
 }
 
 pub(crate) struct Merge<'a> {
@@ -205,7 +206,7 @@ fn merge_tables<'a>(
     let key_columns = select_key_columns(list_rows, &shared_columns);
     let reading_columns = Vec::from_iter(shared_columns.iter().copied().filter(|column| !key_columns.contains(column)));
     let converted_columns = Vec::from_iter((0..received_count).filter(|&column| columns[column].is_converted));
-    let mut cell_merger = CellMerger::new(&columns, received_count, reading_columns.clone(), rules.corrects_units);
+    let mut cell_merger = CellMerger::new(&columns, received_count, reading_columns.clone(), rules);
     // It has the stored rows whose reading in a converted column the response lacks.
     let mut earlier_rows = Vec::new();
 

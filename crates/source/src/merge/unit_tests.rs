@@ -106,11 +106,18 @@ fn rows_get_corrections_after_an_unused_column_is_replaced() {
     }
 }
 
-/// See `journal/bugs/open/bug-kept-value-gets-new-quality.md`.
 #[test]
-#[should_panic(expected = "the bad reading counts as good")]
-fn value_that_the_response_lacks_keeps_its_bad_quality() {
-    let [stored, received] =
-        ["@,a,999,Bad", "@,a,,Good"].map(|row| format_table("time,tag,value,quality", &[row, "@,a,2.5,Good"]));
-    assert!(!merge_texts(&stored, &received, None).0.contains("999,Good"), "the bad reading counts as good");
+fn value_that_the_response_lacks_is_good_only_if_both_flags_are() {
+    let format = toml::from_str("quality_column = 'Quality'\ngood_quality = ['good']").unwrap();
+    for rows in [
+        ["@,a,999,Bad", "@,a,,Good", "@,a,999,Bad"],
+        ["@,a,999,Good", "@,a,,Bad", "@,a,999,Bad"],
+        ["@,a,999,Good", "@,a,,Good", "@,a,999,Good"],
+        ["@,a,999,Bad", "@,a,1.5,Good", "@,a,1.5,Good"],
+    ] {
+        let [stored, received, expected] =
+            rows.map(|row| format_table("time,tag,value,quality", &[row, "@,a,2.5,Good"]));
+        let rules = MergeRules { format: Some(&format), ..MergeRules::default() };
+        assert_eq!(String::from_utf8_lossy(&merge_rows(stored.as_bytes(), received.as_bytes(), rules).text), expected);
+    }
 }

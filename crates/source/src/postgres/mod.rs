@@ -1,5 +1,6 @@
 //! A PostgreSQL query.
 
+mod certificate;
 mod tls;
 
 use std::io::Write;
@@ -9,6 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::TryStreamExt;
 use jiff::{SignedDuration, Timestamp};
+use tokio_postgres::config::SslMode;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Config, Row, RowStream};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -56,7 +59,19 @@ impl Connection {
         let mut config: Config = url.format_without_password().parse().context("invalid source.url")?;
         config.ssl_mode(ssl_mode).application_name("pessimist");
         password.into_iter().for_each(|password| _ = config.password(password));
-        let (client, task) = apply_timeout(timeout, config.connect(connector.clone())).await??;
+        let mut result = apply_timeout(timeout, config.connect(connector.clone())).await?;
+        // Like libpq, `prefer` continues without TLS after a failed handshake, or a refusal by pg_hba.conf.
+        let is_tls_refused = |error: &tokio_postgres::Error| {
+            error.code().is_none_or(|code| *code == SqlState::INVALID_AUTHORIZATION_SPECIFICATION)
+        };
+        if ssl_mode == SslMode::Prefer && result.as_ref().is_err_and(is_tls_refused) {
+            let connection = config.ssl_mode(SslMode::Disable).connect(connector.clone());
+            result = match apply_timeout(timeout, connection).await? {
+                Err(error) if is_tls_refused(&error) => result,
+                plain_result => plain_result,
+            };
+        }
+        let (client, task) = result?;
         Ok(Self { client, connector, timeout, _task: AbortOnDropHandle::new(tokio::spawn(task)) })
     }
 

@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
-use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
+use x509_parser::x509::X509Version;
 
+use super::certificate::{parse_certificate, verify_host, verify_issuers};
 use crate::url::SourceUrl;
 
 #[derive(Debug)]
@@ -34,15 +36,19 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
-        let parsed = ParsedCertificate::try_from(certificate)?;
+        let parsed = parse_certificate(certificate)?;
         // `openssl req -x509` marks a self-signed certificate as an authority, which rustls refuses from a server.
-        if !roots.contains(certificate) {
-            let mut store = RootCertStore::empty();
-            store.add_parsable_certificates(roots.iter().cloned());
-            verify_server_cert_signed_by_trust_anchor(&parsed, &store, intermediates, now, self.algorithms.all)?;
+        match parsed.version() {
+            _ if roots.contains(certificate) => {}
+            X509Version::V1 => verify_issuers(&parsed, intermediates, roots, now)?,
+            _ => {
+                let (parsed, mut store) = (ParsedCertificate::try_from(certificate)?, RootCertStore::empty());
+                store.add_parsable_certificates(roots.iter().cloned());
+                verify_server_cert_signed_by_trust_anchor(&parsed, &store, intermediates, now, self.algorithms.all)?;
+            }
         }
         if self.checks_name {
-            verify_server_name(&parsed, name)?;
+            verify_host(&parsed, name)?;
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -53,7 +59,13 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
+        // The library's function parses only X.509 version 3.
+        let key = parse_certificate(certificate)?.tbs_certificate.subject_pki.subject_public_key.data;
+        let entries = self.algorithms.mapping.iter().filter(|(scheme, _)| *scheme == signature.scheme);
+        let mut algorithms = entries.flat_map(|(_, algorithms)| *algorithms);
+        let is_valid =
+            algorithms.any(|algorithm| algorithm.verify_signature(&key, message, signature.signature()).is_ok());
+        is_valid.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
     }
 
     fn verify_tls13_signature(
@@ -62,7 +74,8 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+        let key = parse_certificate(certificate)?.tbs_certificate.subject_pki.raw;
+        verify_tls13_signature_with_raw_key(message, &key.into(), signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
