@@ -202,7 +202,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-site-not-merged-once](bugs/open/bug-slow-site-not-merged-once.md): Above 125 sites, one slow site is often never merged
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
-- [upload-on-unreachable-replica-is-lost](bugs/open/bug-upload-on-unreachable-replica-is-lost.md): An upload is rejected as lost although an unreachable replica has it (open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants may save less over a year than with release 0.3.0 (open)
 
@@ -215,6 +214,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
 - [allowed-path-exposes-shared-memory](bugs/fixed/cluster/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gave a command all of it
+- [applied-withdrawal-not-stored](bugs/fixed/cluster/bug-applied-withdrawal-not-stored.md): A site applied a withdrawal that it could not return
 - [archive-copy-counts-as-complete](bugs/fixed/cluster/bug-archive-copy-counts-as-complete.md): A copy of the archive counted as a complete source
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
@@ -350,6 +350,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
 - [moved-replica-votes-twice](bugs/fixed/cluster/bug-moved-replica-votes-twice.md): A moved replica and its original both voted
 - [moved-replica-yields-to-original](bugs/fixed/cluster/bug-moved-replica-yields-to-original.md): A moved replica took itself for a copy of its superseded original
+- [new-node-warns-of-discarded-state](bugs/fixed/cluster/bug-new-node-warns-of-discarded-state.md): A new node warned that it discarded its state
 - [new-policy-skips-gate](bugs/fixed/cluster/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate
 - [newer-backup-refuses-restored-history](bugs/fixed/cluster/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
 - [night-without-better-candidate](bugs/fixed/cluster/bug-night-without-better-candidate.md): A night without a better candidate failed
@@ -534,6 +535,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [upgrade-reverts-narrowed-action-limit](bugs/fixed/cluster/bug-upgrade-reverts-narrowed-action-limit.md): The upgrade reverted a narrowed action limit
 - [upload-burst-memory](bugs/fixed/cluster/bug-upload-burst-memory.md): A burst of uploads took 1.5 GB beside a dead replica (K36)
 - [upload-copies-stay-in-one-zone](bugs/fixed/cluster/bug-upload-copies-stay-in-one-zone.md): Both copies of an upload stayed in one zone
+- [upload-on-unreachable-replica-is-lost](bugs/fixed/cluster/bug-upload-on-unreachable-replica-is-lost.md): An upload was rejected as lost although an unreachable replica had it
 - [verify-accepts-damaged-backup-header](bugs/fixed/cluster/bug-verify-accepts-damaged-backup-header.md): `--verify` passed for a backup that `recover` refused
 - [waiver-with-old-disk](bugs/fixed/cluster/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk
 - [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round

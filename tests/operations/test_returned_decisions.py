@@ -270,9 +270,7 @@ def test_held_release_ends_after_a_withdrawal_between_two_forced_restores(fleet)
     restore_cluster(fleet)
     fleet.run_command("recover", "--force")
     fleet.run_command("releases", "withdraw")
-    # north applies the withdrawal at once, but stores it only when later polls have found where its chain diverged.
-    with wait_for_stored_decision(fleet, "north"):
-        fleet.start_agent("north")
+    fleet.start_agent("north")
     wait_until(lambda: not has_policy(fleet, "north"), "the withdrawal at north")
 
     destroy_replicas(fleet, REPLICAS)

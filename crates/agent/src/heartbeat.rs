@@ -204,10 +204,10 @@ pub(crate) async fn run_heartbeat(
             .unwrap_or_else(|error| warnings.log_warning(error));
         revision = Some(view.revision.clone());
         decisions.observe_view(&view);
-        let mut update = view.decisions.take();
+        let (mut update, mut restrictions) = (view.decisions.take(), view.restrictions.take());
         let is_update_required = decisions.is_update_required(update.as_ref());
         if is_update_required {
-            let result = decisions.store_update(update.take()).await;
+            let result = decisions.store_reply(update.take(), restrictions.take()).await;
             view.round.take_if(|_| result.is_err() || !decisions.has_current_epoch());
             result.unwrap_or_else(|error| warnings.log_warning(error));
         }
@@ -215,7 +215,7 @@ pub(crate) async fn run_heartbeat(
         // Lets the main loop start its cycle, so that the next heartbeat already reports it.
         tokio::task::yield_now().await;
         if !is_update_required {
-            decisions.store_update(update).await.unwrap_or_else(|error| warnings.log_warning(error));
+            decisions.store_reply(update, restrictions).await.unwrap_or_else(|error| warnings.log_warning(error));
         }
     }
 }

@@ -203,20 +203,16 @@ async fn close_node(node: &Node, phase: Phase) {
 }
 
 async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
+    // A state without a log holds nothing, as that of a new node which has started before its admission.
+    let is_empty = || node.find_storage().is_some_and(|storage| matches!(storage.get_log_position(), Ok((None, _))));
     match restart {
         Restart::TimeoutsChanged | Restart::Superseded | Restart::Rebuild => {
             close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await
         }
-        Restart::Leave => {
-            // A state without a log holds nothing, and must not fill the disk with replaced states.
-            let is_empty =
-                node.find_storage().is_some_and(|storage| matches!(storage.get_log_position(), Ok((None, _))));
-            replace_storage(node, move |node| match is_empty {
-                true => node.directory.delete_storage(),
-                false => node.directory.move_to_replaced_directory(),
-            })
-            .await
+        Restart::Leave | Restart::Discard(_) if is_empty() => {
+            replace_storage(node, |node| node.directory.delete_storage()).await
         }
+        Restart::Leave => replace_storage(node, |node| node.directory.move_to_replaced_directory()).await,
         Restart::Removed(identity) => {
             close_node(node, Phase::Removed).await;
             wait_for_admission(node, identity).await;

@@ -22,8 +22,7 @@ use crate::error::{Error, Result};
 use crate::ledger_reader::LedgerReader;
 use crate::peers::{BlobCopy, Peer, Peers, collect_hedged_successes, collect_successes, wait_until_overdue};
 
-/// With an archive: how long an upload's other holders must be unreachable for it to count as lost, if one holder lacks
-/// it.
+/// With an archive: how long an upload's holder must be unreachable for a round to continue without its copy.
 const LAST_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns how long a transfer of `size_bytes` may take before another node is tried as well: 2 s plus 10 MB/s.
@@ -227,7 +226,6 @@ impl BlobReplicator {
             let possible_holders = blob.as_ref().map_or(Ok(Vec::new()), |blob| ledger.list_possible_holders(blob))?;
             Ok((ledger.list_nodes()?, blob, possible_holders))
         })?;
-        let required_count = count_required_copies(&nodes);
         nodes.retain(|node| !self.peers.is_own_node(node));
         let has_known_holders = key.round.is_some() && blob.is_some();
         let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
@@ -257,23 +255,19 @@ impl BlobReplicator {
             }
         }
         causes.push(own_error.into());
-        let failure_count = causes.iter().filter(|cause| cause.get_code() != ErrorCode::NotFound).count();
-        // With an archive, an old disk can continue beside an unreachable replica, and a round must not wait for that
-        // one.
-        let counts_as_lost = has_known_holders
-            && self.ledger.consensus.get_archive_status().is_some()
-            && failure_count
-                <= self
-                    .ledger
-                    .consensus
-                    .count_unreachable_voters(&holders, LAST_HOLDER_TIMEOUT)
-                    .min(required_count - 1);
-        Err(if failure_count == 0 || counts_as_lost {
+        Err(if causes.iter().all(|cause| cause.get_code() == ErrorCode::NotFound) {
             Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
         } else {
             let error = Error::from_causes(ErrorCode::Unavailable, &format!("cannot fetch blob {}", key.hash), &causes);
             Error(ApiError { missing_blob: Some(key.hash), ..error.0 })
         })
+    }
+
+    /// Tells whether the cluster continues without an upload that no node can fetch from `holders`. With an archive, an
+    /// old disk can continue beside an unreachable replica, and nothing must wait for that one.
+    pub fn can_omit_holders(&self, holders: &[NodeId]) -> bool {
+        let consensus = &self.ledger.consensus;
+        consensus.get_archive_status().is_some() && consensus.count_unreachable_voters(holders, LAST_HOLDER_TIMEOUT) > 0
     }
 
     /// Verifies this node's copy of a blob, and replaces a missing or corrupt one.

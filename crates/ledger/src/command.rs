@@ -245,6 +245,15 @@ pub enum Command {
         attempt_id: u64,
         step: SynchronizationStep,
     },
+    /// Takes the uploads of these sites and rounds out of the active round, sealed or not. They stay pending.
+    DeferUploads {
+        uploads: Vec<(SiteId, u64)>,
+    },
+    /// Adds these deferred uploads to the open round, as if they arrived now. Does nothing without one.
+    ResumeUploads {
+        uploads: Vec<(SiteId, u64)>,
+        now_ms: u64,
+    },
 }
 
 impl Command {

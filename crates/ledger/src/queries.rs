@@ -176,9 +176,18 @@ pub trait Queries: ReadStore {
         follow_uploads(self, site, None, limit, |round| get_recent_upload(self, site, round))
     }
 
-    /// Lists the unresolved uploads of the active run, sealed or not. A site has at most two.
+    /// Lists the unresolved uploads of the active run. A site has at most three.
     fn list_pending_uploads(&self) -> StoreResult<Vec<Receipt>> {
+        Ok([self.list_queued_uploads()?, self.list_deferred_uploads()?].concat())
+    }
+
+    /// Lists the pending uploads that are not deferred, sealed or not.
+    fn list_queued_uploads(&self) -> StoreResult<Vec<Receipt>> {
         Ok([self.list_sealed_uploads()?, tables::WAITING.list_all(self)?].concat())
+    }
+
+    fn list_deferred_uploads(&self) -> StoreResult<Vec<Receipt>> {
+        tables::DEFERRED.list_all(self)
     }
 
     /// Lists the uploads that were pending in a restored state and have no outcome yet.

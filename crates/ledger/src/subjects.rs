@@ -167,6 +167,8 @@ impl Command {
             | Self::RecordUpload { .. }
             | Self::RecordUploads { .. }
             | Self::RejectUpload { .. }
+            | Self::DeferUploads { .. }
+            | Self::ResumeUploads { .. }
             | Self::SealRound { .. }
             | Self::Publish(_)
             | Self::SubmitCandidate(_)

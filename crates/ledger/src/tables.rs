@@ -114,6 +114,8 @@ pub const LAST_AMBIGUOUS_DECISION: Table<(), u64> = Table::new(120);
 pub const SYNCHRONIZATION_ATTEMPT: Table<(), u64> = Table::new(121);
 /// The leader's rows from which this replica's differ, by their keys.
 pub const SYNCHRONIZED_ROWS: Table<Vec<u8>, Row> = Table::new(122);
+/// The pending uploads that no round counts, since their only copies are unreachable. A site has at most one.
+pub const DEFERRED: Table<SiteId, Receipt> = Table::new(123);
 
 /// Tells whether all tasks share the table of `key`.
 pub fn is_cluster_key(key: &[u8]) -> bool {
@@ -274,6 +276,15 @@ pub struct Table<K, V> {
     prefix: u8,
     types: PhantomData<(K, V)>,
 }
+
+// A derived implementation would require the same of `K` and `V`.
+impl<K, V> Clone for Table<K, V> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<K, V> Copy for Table<K, V> {}
 
 impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     pub const fn new(prefix: u8) -> Self {

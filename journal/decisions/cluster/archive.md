@@ -34,7 +34,7 @@ Exclusions and waivers ended that wait by guessing, and five open bugs lost data
 ## What went wrong
 
 - The first run with real agents stalled after a rebuild: an upload was only on the old disk and on the dead replica, and the round waited for it. With an archive,
-  such an upload is now rejected as `bytes_lost`.
+  such an upload was then rejected as `bytes_lost`, and is now [deferred](../../bugs/fixed/cluster/bug-upload-on-unreachable-replica-is-lost.md).
 - A write to a directory archive would have created its missing root, and so filled the disk below a missing mount.
 - A rebuilt sole replica still waited for the removed replicas in its configuration.
 - A tester found four stalls and one loss in the first version:

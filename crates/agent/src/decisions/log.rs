@@ -26,7 +26,7 @@ pub struct StoredChain {
     pub latest: Option<(SignedStatement, Statement)>,
     /// The last statement with registry entries.
     pub registry: Option<(SignedStatement, Statement)>,
-    /// The statement of each recovery whose end the site has not seen.
+    /// The withdrawals and revocations of each generation whose records the site has yet to receive.
     pub restrictions: BTreeMap<Generation, SignedStatement>,
 }
 

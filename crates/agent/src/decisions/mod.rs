@@ -10,7 +10,7 @@ use pessimist_ledger::{SiteHistory, Statement, Version};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, ErrorCode, OpaqueBytes, RecoveryInvitation, RecoveryReport, ReturnedDecisions,
-    SignedRecords, SiteView, StatementBody, VersionMark,
+    SignedRecords, SignedStatement, SiteView, StatementBody, VersionMark,
 };
 use pessimist_protocol::{Client, ClientError};
 use pessimist_site_store::{Record, Slot, Storage, read_history};
@@ -131,18 +131,34 @@ impl DecisionStore {
         history.release = history.release.max(view.release.or(view.withdrawal).map_or(0, |release| release.release));
     }
 
-    pub(crate) async fn store_update(&mut self, update: Option<DecisionUpdate>) -> anyhow::Result<()> {
+    /// `restrictions` follow `update`, since a page discards the earlier ones.
+    pub(crate) async fn store_reply(
+        &mut self,
+        update: Option<DecisionUpdate>,
+        restrictions: Option<SignedStatement>,
+    ) -> anyhow::Result<()> {
+        self.store_update(update).await?;
+        match restrictions {
+            Some(statement) => self.store_restrictions(statement).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn store_restrictions(&self, statement: SignedStatement) -> anyhow::Result<()> {
+        let body = statement.decode_unverified()?;
+        let stored = self.lock_log().chain.restrictions.get(&body.get_generation()).cloned();
+        if stored.is_none_or(|stored| stored.decode_unverified().ok() != Some(body)) {
+            self.run_on_log(|log| log.append_page(SignedRecords { statement, records: Vec::new() })).await?;
+        }
+        Ok(())
+    }
+
+    async fn store_update(&mut self, update: Option<DecisionUpdate>) -> anyhow::Result<()> {
         self.is_behind = false;
         let stored_count = self.lock_log().chain.count_records();
         match update {
             None => {}
-            Some(DecisionUpdate::Restrictions(statement)) => {
-                let body = statement.decode_unverified()?;
-                let stored = self.lock_log().chain.restrictions.get(&body.get_generation()).cloned();
-                if stored.is_none_or(|stored| stored.decode_unverified().ok() != Some(body)) {
-                    self.run_on_log(|log| log.append_page(SignedRecords { statement, records: Vec::new() })).await?;
-                }
-            }
+            Some(DecisionUpdate::Restrictions(statement)) => self.store_restrictions(statement).await?,
             Some(DecisionUpdate::Diverged) => {
                 let distance = stored_count - self.get_cursor().records.count;
                 self.search_count = Some(stored_count.saturating_sub(SEARCH_FACTOR * distance + 1));

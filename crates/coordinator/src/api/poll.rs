@@ -134,6 +134,7 @@ async fn poll_cluster(
     }
     if let Some(cursor) = &decisions {
         view.decisions = coordinator.create_update(&caller.id, cursor)?;
+        view.restrictions = coordinator.sign_pending_restrictions(&caller.id, view.decisions.as_ref())?;
     }
     if let Some(installed_release) = installed_release
         && agent_learner_version.is_some_and(|version| Some(version) < view.learner_version)

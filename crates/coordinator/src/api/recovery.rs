@@ -95,6 +95,24 @@ impl Coordinator {
         .map_err(Error::from)
     }
 
+    /// A site applies a withdrawal at once, and must be able to return it even if `update` lacks its record.
+    pub(super) fn sign_pending_restrictions(
+        &self,
+        site: &SiteId,
+        update: Option<&DecisionUpdate>,
+    ) -> Result<Option<SignedStatement>> {
+        let restrictions = self.read_ledger(|ledger| {
+            let is_incomplete = match update {
+                Some(DecisionUpdate::Diverged) => true,
+                Some(DecisionUpdate::Page { cursor, .. }) => cursor.records != ledger.get_state()?.chain.records,
+                Some(DecisionUpdate::Restrictions(_)) | None => false,
+            };
+            if is_incomplete { ledger.summarize_restrictions(site) } else { Ok(None) }
+        })?;
+        let sign_body = |body| SignedStatement::sign_body(&StatementBody::Restrictions(body), &self.credentials);
+        Ok(restrictions.map(sign_body).transpose()?)
+    }
+
     /// Returns `None` for a statement that no node of this cluster has signed, or only a revoked one.
     fn verify_statement(&self, site: &SiteId, signed: &SignedStatement) -> Option<StatementBody> {
         let result = signed.verify_body(&self.credentials);

@@ -5,6 +5,7 @@
 
 mod baselines;
 mod confirmation;
+mod deferral;
 mod leadership_transfer;
 mod merge;
 mod upgrade;
@@ -14,6 +15,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use pessimist_ledger::{
     Action, Command, Planner, PlannerInput, Queries, RecoveryCommand, RefusalReason, Response, Round, RoundStatus,
     TaskId, TaskQueries,
@@ -60,6 +62,7 @@ pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
         tokio::select! {
             () = driver.execute_actions().instrument(span) => {}
             () = driver.score_arrivals() => {}
+            () = driver.resume_scored_uploads() => {}
             () = coordinator.import_task_when_ready().then(|()| std::future::pending()), if is_first => {}
             _ = status.wait_for(|status| !status.is_leader() || status.term != term) => {}
         }
@@ -142,6 +145,10 @@ impl Driver {
             run.as_ref().map_or(Ok(None), |run| planner.find_interruption_time(ledger, run, start_ms))
         };
         let deadline_ms = coordinator.read_ledger(find_deadline)?;
+        let scored_round = match action {
+            Action::Propose(Command::SealRound { round, .. }) | Action::Merge { round } => Some(round),
+            _ => None,
+        };
         let prepare_command = async {
             match action {
                 Action::Wait { until_ms } => {
@@ -155,7 +162,7 @@ impl Driver {
                     tokio::time::timeout(delay, wait_for_change(&mut status)).await.ok();
                     Ok(None)
                 }
-                Action::Propose(Command::SealRound { round, .. }) => self.prepare_seal(round).await.map(Some),
+                Action::Propose(Command::SealRound { round, .. }) => self.prepare_seal(round).await,
                 Action::Propose(Command::Recovery(RecoveryCommand::Finish { force, .. })) => {
                     coordinator.prepare_recovery_finish(force).await.map(Some)
                 }
@@ -174,6 +181,9 @@ impl Driver {
         let command = tokio::select! {
             biased;
             command = prepare_command => command,
+            Some(receipts) = Box::pin(OptionFuture::from(scored_round.map(|round| self.find_unreachable_uploads(round)))) => {
+                return Box::pin(self.defer_uploads(receipts?)).await;
+            }
             _ = futures::future::select(Box::pin(run_ended), Box::pin(wait_for_deadline(deadline_ms))) => Ok(None),
         };
         match command? {
@@ -221,39 +231,40 @@ impl Driver {
     }
 
     fn list_round_receipts(&self, round: u64) -> Result<Vec<Receipt>> {
-        let mut receipts = self.coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?;
+        let mut receipts = self.coordinator.read_ledger(|ledger| ledger.list_queued_uploads())?;
         receipts.retain(|receipt| receipt.target_round <= round);
         Ok(receipts)
     }
 
     /// Seals only a quorum of scored uploads. Otherwise one site's unusable upload could get every round refused.
-    async fn prepare_seal(&self, round: u64) -> Result<Command> {
+    async fn prepare_seal(&self, round: u64) -> Result<Option<Command>> {
         self.set_phase(DriverPhase::Scoring);
         let (record, receipts) = (self.get_round(round)?, self.list_round_receipts(round)?);
         let collector = self.get_collector(&record).await?;
         let Some((upload, rejection)) = collector.find_unusable_upload(receipts, record.quorum_size as usize).await?
         else {
-            return Ok(Command::SealRound { round, now_ms: get_now_ms() });
+            return Ok(Some(Command::SealRound { round, now_ms: get_now_ms() }));
         };
-        // With an archive, one old disk can lose uploads. A site uploads once in a round, so the quorum may never
-        // return.
-        let ends_round = rejection.reason == RejectionReason::BytesLost
-            && (upload.round, record.reported_count) == (round, record.quorum_size)
-            && self.coordinator.consensus.get_archive_status().is_some();
-        let command = Command::RejectUpload { site: upload.site, round: upload.round, rejection };
-        if !ends_round {
-            return Ok(command);
-        }
-        self.commit_command(command).await?;
-        Ok(Command::RefuseRound {
+        // With an archive, one old disk can lose uploads.
+        let may_end_round =
+            rejection.reason == RejectionReason::BytesLost && self.coordinator.consensus.get_archive_status().is_some();
+        self.commit_command(Command::RejectUpload { site: upload.site, round: upload.round, rejection }).await?;
+        if may_end_round { self.plan_refusal(upload.round, "an upload of its quorum was lost") } else { Ok(None) }
+    }
+
+    /// Refuses `round` if it is open and lacks its quorum. Call it after the removal of an upload for that round: a site
+    /// uploads once in a round, so the quorum may never return.
+    fn plan_refusal(&self, round: u64, detail: &str) -> Result<Option<Command>> {
+        let record = self.get_round(round)?;
+        Ok((record.status == RoundStatus::Open && !record.has_quorum()).then(|| Command::RefuseRound {
             round,
             expected_status: RoundStatus::Open,
             reason: RefusalReason::NoQuorum,
-            detail: Some("an upload of its quorum was lost".into()),
+            detail: Some(detail.into()),
             candidate_score: None,
             rejected: Vec::new(),
             now_ms: get_now_ms(),
-        })
+        }))
     }
 
     /// Requests each upload's scores as soon as it is committed. The merge requests whatever this has missed.

@@ -119,7 +119,9 @@ impl Coordinator {
             Err(causes) => {
                 let summary = format!("cannot copy the upload of site {} for round {}", receipt.site, receipt.round);
                 let error = Error::from_causes(ErrorCode::Unavailable, &summary, &causes);
-                if self.weakens_copies(&blob, nodes)? {
+                let is_omitted = causes.iter().any(|cause| cause.0.missing_blob.is_some())
+                    && self.replicator.can_omit_holders(&blob.holders);
+                if !is_omitted && self.weakens_copies(&blob, nodes)? {
                     return Err(error);
                 }
                 // A replica must be able to rejoin while the holders of an upload are down.

@@ -1,6 +1,6 @@
 //! The leader's side of scoring: one task for each pending upload, which retries until some node delivers its scores.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pessimist_learn::EvaluationStates;
 use pessimist_ledger::{NodeRole, Queries, Rejection, Round};
-use pessimist_protocol::wire::ErrorCode;
+use pessimist_protocol::wire::{ApiError, ErrorCode};
 use pessimist_round::ScoredUpload;
 use pessimist_types::{Hash, Receipt, RejectionReason};
 use tokio_util::sync::CancellationToken;
@@ -65,6 +65,8 @@ struct Collection {
     /// Cancelled when the driver waits for the scores. Until then, no upload is given up.
     early_phase: CancellationToken,
     last_error: Mutex<Option<Error>>,
+    /// The uploads that this node could not fetch in their last attempt, although a node may have them.
+    unfetched_hashes: Mutex<HashSet<Hash>>,
 }
 
 impl ScoreCollector {
@@ -116,9 +118,9 @@ impl ScoreCollector {
         }
         let create_scores = async { Ok::<_, Error>(RoundScores::new(evaluation_states.clone(), context)) };
         let round_scores = scorer.current_round.get_or_load(key.clone(), create_scores).await?;
-        let (batcher, (early_phase, last_error)) =
+        let (batcher, (early_phase, last_error, unfetched_hashes)) =
             (Batcher::new(MAX_BATCH_UPLOAD_COUNT, LONG_PAUSE), Default::default());
-        let collection = Collection { scorer, key, round_scores, batcher, early_phase, last_error };
+        let collection = Collection { scorer, key, round_scores, batcher, early_phase, last_error, unfetched_hashes };
         Ok(Self { evaluation_states, tasks: Mutex::default(), collection: Arc::new(collection) })
     }
 
@@ -136,6 +138,10 @@ impl ScoreCollector {
             AbortOnDropHandle::new(task).map(move |result| result.unwrap_or_else(reject_panic)).boxed().shared()
         };
         self.tasks.lock().entry(receipt.hash).or_insert_with(spawn_task).clone()
+    }
+
+    pub fn list_unfetched_hashes(&self) -> HashSet<Hash> {
+        self.collection.unfetched_hashes.lock().clone()
     }
 
     /// Waits until `required_count` of `receipts` have scores, or until one cannot be scored, and returns that one.
@@ -168,7 +174,14 @@ impl ScoreCollector {
 /// has lost it.
 async fn obtain_scores(collection: Arc<Collection>, request: ScoreRequest) -> Outcome {
     loop {
-        let error = match ask_holders(&collection, &request).await {
+        let result = ask_holders(&collection, &request).await;
+        match &result {
+            Err(error) if error.0.missing_blob == Some(request.upload.hash) => {
+                collection.unfetched_hashes.lock().insert(request.upload.hash)
+            }
+            _ => collection.unfetched_hashes.lock().remove(&request.upload.hash),
+        };
+        let error = match result {
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
@@ -278,6 +291,9 @@ async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Re
     };
     result.map(|mut outcomes| outcomes.remove(0)).map_err(|causes| {
         let not_found = causes.iter().find(|cause| cause.get_code() == ErrorCode::NotFound).cloned();
-        not_found.unwrap_or_else(|| Error::from_causes(ErrorCode::Unavailable, "no node can score the upload", &causes))
+        not_found.unwrap_or_else(|| {
+            let Error(error) = Error::from_causes(ErrorCode::Unavailable, "no node can score the upload", &causes);
+            Error(ApiError { missing_blob: causes.iter().find_map(|cause| cause.0.missing_blob), ..error })
+        })
     })
 }

@@ -1,6 +1,7 @@
 //! Pending uploads whose holders do not answer or leave the cluster.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use pessimist_ledger::{Round, RoundStatus, RunStatus};
@@ -96,7 +97,7 @@ async fn archive_gives_up_no_upload_of_a_worker_because_an_unrelated_replica_is_
     cluster.start_run(1).await;
     let upload = reach_quorum_with_unreachable_upload(&mut cluster).await;
     cluster.stop_node(REPLICA_COUNT - 1);
-    // This outlasts the 15 s after which the copies of a stopped replica count as lost.
+    // This outlasts the 15 s after which a round continues without the copies of a stopped replica.
     tokio::time::sleep(Duration::from_secs(30)).await;
     assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Pending);
 }
@@ -173,23 +174,44 @@ async fn round_merges_every_upload_after_a_worker_and_a_replica_have_stopped() {
     }
 }
 
-/// See `journal/bugs/open/bug-upload-on-unreachable-replica-is-lost.md`.
-#[tokio::test]
-#[should_panic(expected = "replica 1 has an intact copy")]
-async fn upload_with_an_intact_copy_on_a_stopped_replica_is_not_lost() {
-    let directory = tempfile::tempdir().unwrap();
-    let archive = format!("file://{}", directory.path().display()).parse().ok();
+/// Starts a run whose upload of site 0 has its only copy on the stopped replica 1, beside an archive in `directory`.
+async fn start_with_upload_on_stopped_replica(directory: &Path) -> (Cluster, Round, Upload) {
+    let archive = format!("file://{}", directory.display()).parse().ok();
     let mut cluster =
         Cluster::start_with(REPLICA_COUNT, 0, 3, |config| config.initial_archive.clone_from(&archive)).await;
     let address = cluster.get_address(0).to_owned();
     wait_until("it is attached", async || cluster.administrator.get_node_health(&address).await.ok()?.archive).await;
-    cluster.start_run(1).await;
+    cluster.start_run(2).await;
     let round = cluster.wait_until_opened(1).await;
     cluster.stop_node(2);
     let upload = send_upload_to(&cluster, 0, 0, &round).await;
     [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
     fs::remove_file(cluster.get_upload_path(0, &upload)).unwrap();
     [0, 2].into_iter().for_each(|index| cluster.start_node(index));
+    (cluster, round, upload)
+}
+
+#[tokio::test]
+async fn upload_with_an_intact_copy_on_a_stopped_replica_is_not_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, round, upload) = start_with_upload_on_stopped_replica(directory.path()).await;
     cluster.send_upload(1, &round).await;
-    assert_ne!(cluster.wait_until_rejected(0, 1).await, RejectionReason::BytesLost, "replica 1 has an intact copy");
+    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Refused);
+    assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Pending, "replica 1 has an intact copy");
+    cluster.start_node(1);
+    assert_eq!(cluster.wait_until_closed(2).await.status, RoundStatus::Published);
+    assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Merged);
+}
+
+#[tokio::test]
+async fn round_publishes_without_an_upload_on_a_stopped_replica_and_the_next_merges_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, round, upload) = start_with_upload_on_stopped_replica(directory.path()).await;
+    tokio::join!(cluster.send_upload(1, &round), cluster.send_upload(2, &round));
+    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
+    assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Pending);
+    cluster.start_node(1);
+    cluster.send_upload(1, &cluster.wait_until_opened(2).await).await;
+    assert_eq!(cluster.wait_until_closed(2).await.status, RoundStatus::Published);
+    assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Merged);
 }

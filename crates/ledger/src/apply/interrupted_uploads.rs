@@ -5,12 +5,12 @@ use pessimist_types::{Receipt, RejectionReason, Upload, UploadStatus};
 
 use super::uploads::Resolution;
 use super::{Ledger, Outcome};
-use crate::tables::{INTERRUPTED, SEALED, UPLOADS, WAITING, get_blob_table};
+use crate::tables::{DEFERRED, INTERRUPTED, SEALED, UPLOADS, WAITING, get_blob_table};
 use crate::{BlobKind, MAX_STALENESS, Queries, Rejection};
 
 impl Ledger<'_> {
     pub(super) fn interrupt_pending_uploads(&mut self) -> Outcome<()> {
-        for queue in [SEALED, WAITING] {
+        for queue in [SEALED, WAITING, DEFERRED] {
             for receipt in queue.list_all(self.store)? {
                 queue.delete_record(self.store, &receipt.site)?;
                 get_blob_table(BlobKind::Upload).delete_record(self.store, &receipt.hash)?;

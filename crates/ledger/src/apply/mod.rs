@@ -218,6 +218,12 @@ impl Ledger<'_> {
                 return self.release_version(release, version, now_ms).map(Response::Release);
             }
             Command::RejectUpload { site, round, rejection } => self.reject_waiting_upload(&site, round, rejection)?,
+            Command::DeferUploads { uploads } => {
+                uploads.iter().try_for_each(|(site, round)| self.defer_upload(site, *round))?
+            }
+            Command::ResumeUploads { uploads, now_ms } => {
+                uploads.iter().try_for_each(|(site, round)| self.resume_upload(site, *round, now_ms))?
+            }
             Command::Upgrade { previous, version, schedule_spec, now_ms } => {
                 self.upgrade_cluster(previous, version, schedule_spec, now_ms)?
             }

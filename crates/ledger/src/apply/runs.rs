@@ -6,7 +6,7 @@ use super::rounds::Refusal;
 use super::versions::validate_check_id;
 use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::{find_policy, get_existing_version};
-use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
+use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE};
 use crate::{
     Baselines, CommandError, Queries, RefusalReason, ReleaseOutcome, Response, Round, Run, RunSpec, RunStatus,
     RunTrigger, Schedule, ScoredVersion, Subject,
@@ -184,9 +184,7 @@ impl Ledger<'_> {
             };
             self.save_refusal(&mut run, round, refusal, now_ms)?;
         }
-        for receipt in WAITING.list_all(self.store)? {
-            self.resolve_upload(WAITING, &receipt, RejectionReason::RunFinished.into())?;
-        }
+        self.reject_unsealed_uploads(RejectionReason::RunFinished, |_| true)?;
         run.status = status;
         run.detail = truncate_detail(detail).map(|text| self.qualify_hints(text)).transpose()?;
         self.release_best_version(&mut run, now_ms)?;

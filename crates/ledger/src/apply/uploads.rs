@@ -1,12 +1,12 @@
 //! Recording and resolving uploads (P2, P3).
 //!
-//! An upload is pending exactly while it is in `WAITING`, `SEALED` or `INTERRUPTED`, and leaves them only when
-//! it is resolved.
+//! An upload is pending exactly while it is in `WAITING`, `SEALED`, `DEFERRED` or `INTERRUPTED`, and leaves them only
+//! when it is resolved.
 
 use pessimist_types::{Receipt, RejectionReason, SiteId, Upload, UploadStatus};
 
 use super::{Failure, Ledger, Outcome, truncate_detail};
-use crate::tables::{ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
+use crate::tables::{DEFERRED, ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
 use crate::{
     BlobKind, CommandError, Evidence, HistoryQueries, Queries, ReceivedUpload, Rejection, Round, RoundStatus, Site,
     SiteStatus, UploadHeader, is_stale,
@@ -99,16 +99,71 @@ impl Ledger<'_> {
             return self.save_resolution(upload, Resolution::Rejected(rejection));
         }
 
-        if let Some(older) = waiting {
+        self.queue_upload(&upload.receipt, waiting, open_round, now_ms)?;
+        UPLOADS.put_record(self.store, &key, &upload)?;
+        self.save_blob(BlobKind::Upload, blob)?;
+        Ok(upload)
+    }
+
+    /// `older` is the site's waiting upload, and `open_round` the round that counts `receipt`.
+    fn queue_upload(
+        &mut self,
+        receipt: &Receipt,
+        older: Option<Receipt>,
+        open_round: Option<Round>,
+        now_ms: u64,
+    ) -> Outcome<()> {
+        if let Some(older) = older {
             self.resolve_upload(WAITING, &older, RejectionReason::Superseded.into())?;
         } else if let Some(mut round) = open_round {
             round.set_reported_count(round.reported_count + 1, now_ms);
             ROUNDS.put_record(self.store, &round.round, &round)?;
         }
-        UPLOADS.put_record(self.store, &key, &upload)?;
-        WAITING.put_record(self.store, &site.id, &upload.receipt)?;
-        self.save_blob(BlobKind::Upload, blob)?;
-        Ok(upload)
+        Ok(WAITING.put_record(self.store, &receipt.site, receipt)?)
+    }
+
+    /// Does nothing unless the active round counts the upload of `site` for `round`.
+    pub(super) fn defer_upload(&mut self, site: &SiteId, round: u64) -> Outcome<()> {
+        let Some(mut active_round) = self.find_active_round()? else { return Ok(()) };
+        let queue = if active_round.status == RoundStatus::Open { WAITING } else { SEALED };
+        let is_counted = |receipt: &Receipt| receipt.round == round && receipt.target_round <= active_round.round;
+        let Some(receipt) = queue.get_record(self.store, site)?.filter(is_counted) else { return Ok(()) };
+        active_round.reported_count -= 1;
+        ROUNDS.put_record(self.store, &active_round.round, &active_round)?;
+        match DEFERRED.get_record(self.store, site)? {
+            Some(other) if other.round > round => {
+                return self.resolve_upload(queue, &receipt, RejectionReason::Superseded.into());
+            }
+            Some(older) => self.resolve_upload(DEFERRED, &older, RejectionReason::Superseded.into())?,
+            None => {}
+        }
+        queue.delete_record(self.store, site)?;
+        Ok(DEFERRED.put_record(self.store, site, &receipt)?)
+    }
+
+    pub(super) fn resume_upload(&mut self, site: &SiteId, round: u64, now_ms: u64) -> Outcome<()> {
+        let receipt = DEFERRED.get_record(self.store, site)?.filter(|receipt| receipt.round == round);
+        let Some((receipt, open_round)) = receipt.zip(self.find_open_round()?) else { return Ok(()) };
+        let waiting = WAITING.get_record(self.store, site)?;
+        if waiting.as_ref().is_some_and(|waiting| waiting.round > round) {
+            return self.resolve_upload(DEFERRED, &receipt, RejectionReason::Superseded.into());
+        }
+        DEFERRED.delete_record(self.store, site)?;
+        self.queue_upload(&receipt, waiting, Some(open_round), now_ms)
+    }
+
+    /// Rejects each upload that is neither sealed nor resolved, and for which `is_rejected` holds.
+    pub(super) fn reject_unsealed_uploads(
+        &mut self,
+        reason: RejectionReason,
+        is_rejected: impl Fn(&Receipt) -> bool,
+    ) -> Outcome<()> {
+        for queue in [WAITING, DEFERRED] {
+            for receipt in queue.list_all(self.store)?.into_iter().filter(&is_rejected) {
+                self.resolve_upload(queue, &receipt, reason.into())?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns why a well-formed upload can never be merged, if there is a reason.
@@ -214,7 +269,8 @@ impl Ledger<'_> {
                 self.withdraw_upload(queue, counted_in, &receipt, reason.into())?;
             }
         }
-        Ok(())
+        let deferred = DEFERRED.get_record(self.store, site)?;
+        deferred.map_or(Ok(()), |receipt| self.resolve_upload(DEFERRED, &receipt, reason.into()))
     }
 
     pub(super) fn reject_waiting_upload(&mut self, site: &SiteId, round: u64, rejection: Rejection) -> Outcome<()> {

@@ -10,7 +10,7 @@ use super::{Ledger, Outcome, require};
 use crate::queries::{find_policy, get_existing_version};
 use crate::records::{EVIDENCE_LISTS, encode_upload_list};
 use crate::signing::Keyring;
-use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
+use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, get_blob_table};
 use crate::{
     Baselines, Blob, BlobKind, CommandError, Evidence, LedgerState, Manifest, MergedUpload, Publication, Queries,
     Rejection, Round, RoundStatus, Run, RunSpec, ScoredVersion, TaskQueries, Version, VersionKind, is_fleet_check,
@@ -161,11 +161,7 @@ impl Ledger<'_> {
                 .try_for_each(|(receipt, resolution)| self.resolve_upload(SEALED, &receipt, resolution))
                 .map(|()| encoder.join().expect("an upload list has no maps"))
         })?;
-        for receipt in WAITING.list_all(self.store)? {
-            if is_stale(receipt.base_version, number) {
-                self.resolve_upload(WAITING, &receipt, RejectionReason::Stale.into())?;
-            }
-        }
+        self.reject_unsealed_uploads(RejectionReason::Stale, |receipt| is_stale(receipt.base_version, number))?;
         let manifest = Manifest {
             round: Some(round.round),
             parent_score: Some(baselines.previous_score),

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pessimist_types::field_format::{is_omitted, since_format_4};
-use pessimist_types::{Hash, Judgement, SiteId, Upload};
+use pessimist_types::{Hash, Judgement, Release, SiteId, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::{
-    GENERATIONS, RECOVERY, REGISTRY, REPORTS, RETURNED_REGISTRY, RUNS, Table, UNRECORDED_ROWS, is_restriction_key,
+    GENERATIONS, RECOVERY, REGISTRY, RELEASES, REPORTS, RETURNED_REGISTRY, REVOKED_IDENTITIES, RUNS, Table,
+    UNRECORDED_ROWS, is_restriction_key,
 };
 use crate::{
     ArchivedState, Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore,
@@ -155,7 +156,7 @@ impl SiteChange {
 }
 
 /// The withdrawals and revocations of a recovery in progress. They enter the chain only at its end, so until then the
-/// sites keep them apart.
+/// sites keep them apart. So does a site that has yet to receive the records of those in force.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Restrictions {
     pub generation: Generation,
@@ -371,6 +372,31 @@ pub trait RecoveryQueries: ReadStore {
     /// Returns what `site` must keep, if anything.
     fn find_restrictions(&self, site: &SiteId) -> StoreResult<Option<Restrictions>> {
         self.select_restrictions(self.list_witnessed_entries(site)?)
+    }
+
+    /// Returns each task's last withdrawal or rollback and all revocations, for a site that lacks their records. They
+    /// include what `find_restrictions` has told that site in this generation, since they replace it there.
+    fn summarize_restrictions(&self, site: &SiteId) -> StoreResult<Option<Restrictions>> {
+        let state = self.get_state()?;
+        let mut keys =
+            Vec::from_iter(REVOKED_IDENTITIES.list_all(self)?.iter().map(|name| REVOKED_IDENTITIES.encode_key(name)));
+        for task in self.list_task_ids()? {
+            let reversal =
+                self.select_task(task).list_releases(None, usize::MAX)?.into_iter().find(Release::is_reversal);
+            keys.extend(
+                reversal.map(|reversal| task.qualify_key(&RELEASES.encode_key(&reversal.release)).into_owned()),
+            );
+        }
+        if keys.is_empty() || state.restore.is_some() {
+            return Ok(None);
+        }
+        let rows = keys
+            .into_iter()
+            .map(|key| self.get_stored_value(&key).map(|value| (key, value)))
+            .collect::<StoreResult<_>>()?;
+        let (generation, mut entries) = (state.chain.generation, self.list_witnessed_entries(site)?);
+        entries.retain(|entry| entry.position.0 == generation);
+        Ok(Some(Restrictions { generation, rows, entries }))
     }
 
     /// Returns the restrictions of the recovery in progress, with those of `entries` that it has changed.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use pessimist_ledger::*;
-use pessimist_types::{RejectionReason, UploadStatus};
+use pessimist_types::{Receipt, RejectionReason, SiteId, UploadStatus};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -23,6 +23,8 @@ enum Operation {
         site: usize,
         rounds_back: u64,
     },
+    Defer(prop::sample::Index),
+    Resume(prop::sample::Index),
     Open,
     Seal,
     Publish {
@@ -49,6 +51,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     let statuses = vec![SiteStatus::Active, SiteStatus::Active, SiteStatus::Active, SiteStatus::Suspended];
     prop_oneof![
         40 => (0..SITE_COUNT, select(vec![0, 0, 0, 1, 2, 3])).prop_map(|(site, rounds_back)| Operation::Upload { site, rounds_back }),
+        5 => any::<prop::sample::Index>().prop_map(Operation::Defer),
+        3 => any::<prop::sample::Index>().prop_map(Operation::Resume),
         15 => Just(Operation::Open),
         15 => Just(Operation::Seal),
         15 => (97.0..103.0, select(vec![0, 0, 1])).prop_map(|(score, rejected_count)| Operation::Publish { score, rejected_count }),
@@ -62,6 +66,11 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
+fn select_upload(index: prop::sample::Index, receipts: Vec<Receipt>) -> Option<Vec<(SiteId, u64)>> {
+    let receipt = (!receipts.is_empty()).then(|| index.get(&receipts))?;
+    Some(vec![(receipt.site.clone(), receipt.round)])
+}
+
 fn create_command(ledger: &Harness, operation: Operation, history: &[Command]) -> Option<Command> {
     let state = ledger.get_state();
     let now_ms = ledger.now_ms;
@@ -70,6 +79,15 @@ fn create_command(ledger: &Harness, operation: Operation, history: &[Command]) -
         Operation::Upload { site, rounds_back } => {
             ledger.create_upload(ledger.create_header(site, find_round(rounds_back)?.round))
         }
+        // No ledger of an earlier version has these commands.
+        Operation::Defer(_) | Operation::Resume(_) if state.version.ledger < FORMAT_VERSION => return None,
+        Operation::Defer(index) => {
+            Command::DeferUploads { uploads: select_upload(index, ledger.store.list_queued_uploads().unwrap())? }
+        }
+        Operation::Resume(index) => Command::ResumeUploads {
+            uploads: select_upload(index, ledger.store.list_deferred_uploads().unwrap())?,
+            now_ms,
+        },
         Operation::Open => ledger.create_open(),
         Operation::Seal => ledger.create_seal(),
         Operation::Publish { score, rejected_count } => {
@@ -139,7 +157,7 @@ fn check_invariants(store: &MemoryStore) {
     }
     if let Some(round) = state.active_round.and_then(|round| store.get_round(round).unwrap()) {
         assert_eq!(
-            pending.iter().filter(|receipt| receipt.target_round <= round.round).count(),
+            store.list_queued_uploads().unwrap().iter().filter(|receipt| receipt.target_round <= round.round).count(),
             round.reported_count as usize
         );
     }

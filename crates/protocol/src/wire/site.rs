@@ -7,7 +7,7 @@ use pessimist_types::{Hash, Lease, Release, SiteHealth, SiteHold, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{DecisionCursor, DecisionUpdate};
+use super::{DecisionCursor, DecisionUpdate, SignedStatement};
 
 /// On a reply, asks the client to prefer the other nodes for a while.
 pub const AVOID_HEADER: &str = "Pessimist-Avoid";
@@ -90,6 +90,10 @@ pub struct SiteView {
     /// What the request's `decisions` lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decisions: Option<DecisionUpdate>,
+    /// The withdrawals and revocations in force, if `decisions` does not reach the last record. Keep them until a later
+    /// page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restrictions: Option<SignedStatement>,
     /// The bundle of the next run's task, for `GET /v1/tasks/{bundle}`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub active_task: Option<Hash>,
