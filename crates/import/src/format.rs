@@ -50,6 +50,12 @@ impl LogFormat {
             && !self.good_quality.iter().any(|good| good.matches_text(cell))
     }
 
+    /// Returns the unit that `columns` declares for `tag`.
+    pub fn find_declared_unit(&self, tag: &str) -> Option<String> {
+        let mut tags = self.columns.iter().flat_map(|(name, entry)| entry.list_tags(name));
+        tags.find(|(name, format)| format.unit.is_some() && crate::is_same_column_name(tag, name))?.1.unit
+    }
+
     pub(crate) fn has_tag(&self, task_column: &str) -> bool {
         self.list_column_tags(task_column).iter().any(|(_, column)| column.tag.is_some())
     }

@@ -179,7 +179,9 @@ impl<'a> CellDecoder<'a> {
         }
         // Import never reads a withheld column, so nothing has required it to have the mark of the others.
         let own_mark = readings.find_decimal_mark().filter(|_| self.field.is_withheld);
-        match readings.select_value(cell, own_mark.or(self.dialect.decimal_mark), self.dialect.is_point_ambiguous()) {
+        let mark =
+            own_mark.or(self.dialect.comma_cell_mark.filter(|_| cell.contains(','))).or(self.dialect.decimal_mark);
+        match readings.select_value(cell, mark, self.dialect.is_point_ambiguous()) {
             Ok(number) => (number, self.resolve_unit(StatedUnit::from_cell(readings.suffix), line, rows)),
             Err(_) if self.field.is_withheld => invalid,
             Err(cause) => {

@@ -19,6 +19,8 @@ use crate::{ImportError, LogFormat};
 #[derive(Clone, Copy)]
 pub(crate) struct Dialect {
     pub decimal_mark: Option<DecimalMark>,
+    /// Replaces `decimal_mark` for a cell with a comma.
+    pub comma_cell_mark: Option<DecimalMark>,
     pub date_order: Option<DateOrder>,
     pub timestamp_unit: Option<TimestampUnit>,
     delimiter: u8,
@@ -41,7 +43,16 @@ fn find_unanimous_value<T: PartialEq>(mut values: impl Iterator<Item = T>) -> Op
 impl Dialect {
     pub fn new(format: &LogFormat, delimiter: u8) -> Self {
         let LogFormat { decimal_mark, date_order, timestamp_unit, .. } = *format;
-        Self { decimal_mark, date_order, timestamp_unit, delimiter }
+        Self { decimal_mark, comma_cell_mark: None, date_order, timestamp_unit, delimiter }
+    }
+
+    /// Returns the dialect of a typed source's column of numbers. A cell with a comma was stored while it was text.
+    pub fn adapt_to_number_column(self, format: &LogFormat) -> Self {
+        Self {
+            decimal_mark: Some(DecimalMark::Point),
+            comma_cell_mark: format.decimal_mark.or(self.decimal_mark),
+            ..self
+        }
     }
 
     /// Returns true if `1.234` could be either number. Locales with decimal commas do not delimit by commas.

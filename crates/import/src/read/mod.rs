@@ -195,6 +195,7 @@ fn read_source(
     let start_row = rows.table.count_rows();
     rows.origins.push_file(source.label.clone(), source.is_recorded);
     let mut reader = FileReader::new(settings, format, dialect, source.label, default_series);
+    reader.text_column_names = source.text_column_names;
     reader.lost_updates = settings.holds_values().then(LostUpdateTracker::default);
     for batch in source.batches {
         batch.and_then(|batch| reader.read_batch(&batch, rows)).inspect_err(|_| rows.truncate_rows(start_row))?;

@@ -9,13 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use jiff::{Timestamp, ToSpan};
-use pessimist_files::{PRIVATE_MODE, inherit_owner, read_if_present, write_if_changed};
+use pessimist_files::{PRIVATE_MODE, inherit_owner, read_if_present, remove_durably, write_if_changed};
 use pessimist_import::TYPED_SOURCE_EXTENSION;
 use serde::Serialize;
 
 use crate::command::CommandSource;
 use crate::config::{SourceConfig, SourceKind};
-use crate::merge::{MergeRules, OUTDATED_EXTENSION, Outline, merge_rows};
+use crate::merge::{MergeRules, OUTDATED_EXTENSION, Outline, adopt_offsets, merge_rows};
 use crate::opc_ua::OpcUaSource;
 use crate::period::Period;
 use crate::postgres::PostgresSource;
@@ -25,6 +25,8 @@ use crate::row_file::{LineCounter, RowFile};
 const REFRESH_INTERVAL_DAYS: i32 = 30;
 /// Holds the output of a command that takes no period.
 const WHOLE_HISTORY_FILE: &str = "history.csv";
+/// While the file with this extension is beside a row directory, a fetch requests every stored period.
+const REFRESH_EXTENSION: &str = "refresh";
 /// The start of a text that must have its header and first row. Import allows as much before a header.
 const OUTLINE_BYTES: u64 = 1 << 20;
 
@@ -76,6 +78,10 @@ impl FetchSummary {
     }
 }
 
+fn request_refresh(directory: &Path) -> Result<()> {
+    Ok(write_if_changed(&directory.with_extension(REFRESH_EXTENSION), b"", PRIVATE_MODE).map(drop)?)
+}
+
 pub(crate) async fn apply_timeout<T>(timeout: Duration, future: impl Future<Output = T>) -> Result<T> {
     let result = tokio::time::timeout(timeout, future).await;
     result.with_context(|| format!("no response within source.timeout_seconds = {}", timeout.as_secs_f64()))
@@ -118,7 +124,12 @@ pub fn fetch_history_until(
     let update_files = async {
         let write_typed_file = |text_column_names: &[String]| {
             let path = directory.with_extension(TYPED_SOURCE_EXTENSION);
-            write_if_changed(&path, text_column_names.join("\n").as_bytes(), PRIVATE_MODE)
+            let text = text_column_names.join("\n");
+            // The stored numbers of a column whose type has changed may have another syntax.
+            if read_if_present(&path)?.is_some_and(|stored| stored != text.as_bytes()) {
+                request_refresh(&directory)?;
+            }
+            anyhow::Ok(write_if_changed(&path, text.as_bytes(), PRIVATE_MODE)?)
         };
         let password = config.read_password()?;
         match &config.kind {
@@ -235,11 +246,19 @@ impl<'a> Fetch<'a> {
             }
         }
         self.fill_gap(source, remainder).await?;
+        let refresh_path = self.directory.with_extension(REFRESH_EXTENSION);
+        if refresh_path.exists() {
+            self.last_hash = None;
+            for &period in stored.iter().rev().filter(|period| period.end <= late_start) {
+                self.update_period(source, period).await?;
+            }
+        }
         // A source may print a message for a period without rows, but not for every period.
         ensure!(
             self.has_seen_table || !self.has_seen_message,
             "no response has rows or the stored rows' header; the source may be printing an error page"
         );
+        remove_durably(&refresh_path)?;
         Ok(())
     }
 
@@ -354,7 +373,11 @@ impl<'a> Fetch<'a> {
         // A response that only appends rows needs neither text in memory.
         if LineCounter::read_file(file.flush_file()?, stored.count_bytes())?.compute_hash() != stored.compute_hash() {
             let (stored_text, received_text) = (fs::read(&path).context(read_error)?, fs::read(file.flush_file()?)?);
+            let stored_text = adopt_offsets(&stored_text, &received_text);
             let merge = merge_rows(&stored_text, &received_text, rules);
+            if merge.has_corrected_unit {
+                request_refresh(self.directory)?;
+            }
             if let Some(question) = merge.unit_question {
                 self.unit_question.get_or_insert(format!("{question} ({})", path.display()));
             }

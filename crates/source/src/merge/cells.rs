@@ -18,7 +18,7 @@ pub(super) struct CellMerger<'a> {
     corrects_units: Option<bool>,
     format: Option<&'a LogFormat>,
     /// For a stored and a received unit, the numbers of converted readings and of those that recur unchanged.
-    change_counts: BTreeMap<[&'a [u8]; 2], [usize; 2]>,
+    change_counts: BTreeMap<[String; 2], [usize; 2]>,
 }
 
 impl<'a> CellMerger<'a> {
@@ -45,7 +45,7 @@ impl<'a> CellMerger<'a> {
 
     /// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
     /// unchanged reading. A restored number keeps a bad quality flag. A converted column takes nothing from `stored`.
-    pub fn complete_cells<'b: 'a>(&mut self, mut cells: Cells<'b>, stored: &Cells<'b>) -> Cells<'b> {
+    pub fn complete_cells<'b>(&mut self, mut cells: Cells<'b>, stored: &Cells<'b>) -> Cells<'b> {
         let is_equal = |column: usize| trim_cell(cells[column]) == trim_cell(stored[column]);
         let is_restored = |column: usize| is_null(cells[column]) && is_number(stored[column]);
         let readings = || self.reading_columns.iter().copied();
@@ -66,17 +66,22 @@ impl<'a> CellMerger<'a> {
             } else if !is_converted && has_restored_number {
                 // The unit may be that of the restored number or of a received one, so all readings stay as stored.
                 kept_columns.extend(readings().chain([column]));
-            } else if is_null(units[0]) {
                 continue;
-            } else if is_null(units[1]) || self.corrects_units == Some(false) {
+            }
+            // Import has read a stored reading without a unit in the one that site.toml declares.
+            let find_declared_unit = |cell: &&[u8]| self.format?.find_declared_unit(&decode_cell(cell));
+            let mut labels = stored.iter().filter(|cell| !is_null(cell));
+            let (stored_unit, new) = (decode_cell(units[0]), decode_cell(units[1]));
+            let old = match is_null(units[0]) {
+                true => labels.find_map(find_declared_unit).filter(|old| !is_same_unit(old, &new)),
+                false => Some(stored_unit),
+            };
+            let Some(old) = old else { continue };
+            if is_null(units[1]) || self.corrects_units == Some(false) {
                 kept_columns.extend(has_same_numbers.then_some(column));
-            } else if let [old, new] = units.map(decode_cell)
-                && self.corrects_units.is_none()
-                && is_known_unit(&old)
-                && !is_same_unit(&old, &new)
-            {
-                kept_columns.extend(has_same_numbers.then_some(column));
-                self.change_counts.entry(units).or_default()[usize::from(has_same_numbers)] +=
+            } else if is_known_unit(&old) && !is_same_unit(&old, &new) {
+                kept_columns.extend((has_same_numbers && self.corrects_units.is_none()).then_some(column));
+                self.change_counts.entry([old, new]).or_default()[usize::from(has_same_numbers)] +=
                     usize::from(has_nonzero_number);
             }
         }
@@ -96,6 +101,6 @@ impl<'a> CellMerger<'a> {
     /// Returns a stored unit, and the received one under which most of its readings recur unchanged.
     pub fn find_relabelled_units(&self) -> Option<[String; 2]> {
         let (units, _) = self.change_counts.iter().find(|(_, [converted, unchanged])| unchanged > converted)?;
-        Some(units.map(decode_cell))
+        Some(units.clone())
     }
 }

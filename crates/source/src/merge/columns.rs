@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use pessimist_import::{is_known_unit, is_same_column_name, is_same_unit, split_column_unit};
+use pessimist_import::{LogFormat, is_known_unit, is_same_column_name, is_same_unit, split_column_unit};
 
 use super::key::is_sampled_time;
 use super::table::{Table, is_number, is_time, is_zero, list_characters, split_cells, trim_cell};
@@ -71,7 +71,11 @@ fn has_same_cells(stored: &TimedCells, received: &TimedCells, have_same_name: bo
 }
 
 /// Returns `None` if no table can hold the rows of both.
-pub(super) fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Option<JoinedColumns<'a>> {
+pub(super) fn join_columns<'a>(
+    stored: &Table<'a>,
+    received: &Table<'a>,
+    format: Option<&LogFormat>,
+) -> Option<JoinedColumns<'a>> {
     let stored_headers = stored.list_columns()?;
     let mut unmatched = Vec::from_iter(stored_headers.iter().cloned().enumerate());
     let create_column =
@@ -116,6 +120,11 @@ pub(super) fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Opti
             [Some(_), None] if old.len() == column.header_cells.len() => column.keeps_stored_header = true,
             [Some(old), new] if new.as_ref().is_none_or(|new| !is_same_unit(&old, new)) => {
                 relabelled_units = Some([old, new.unwrap_or("none".into())]);
+            }
+            [None, Some(new)] => {
+                let declared_unit = old.first().and_then(|name| format?.find_declared_unit(&decode_cell(name)));
+                relabelled_units =
+                    declared_unit.filter(|old| !is_same_unit(old, &new)).map(|old| [old, new]).or(relabelled_units);
             }
             _ => {}
         }

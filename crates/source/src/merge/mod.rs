@@ -8,6 +8,7 @@ mod cells;
 mod change_tests;
 mod columns;
 mod key;
+mod offsets;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use std::path::Path;
 use cells::CellMerger;
 use columns::{JoinedColumns, decode_cell, join_columns};
 use key::{extract_key, select_key_columns};
+pub(crate) use offsets::adopt_offsets;
 use pessimist_files::read_if_present;
 use pessimist_import::{LogFormat, is_same_column_name};
 use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
@@ -61,6 +63,8 @@ pub(crate) struct Merge<'a> {
     pub unconfirmed_line: Option<&'a [u8]>,
     /// An error's message, if stored readings recur under another unit. A correction and a new meter both look like that.
     pub unit_question: Option<String>,
+    /// Stored readings have got another unit, as those of the other periods may have.
+    pub has_corrected_unit: bool,
 }
 
 impl<'a> Merge<'a> {
@@ -72,6 +76,7 @@ impl<'a> Merge<'a> {
             earlier_text: None,
             unconfirmed_line: None,
             unit_question: None,
+            has_corrected_unit: false,
         }
     }
 }
@@ -159,10 +164,12 @@ fn merge_tables<'a>(
             ..Merge::new(received_text, new_row_count, stored_rows.clone())
         }
     };
-    let Some(JoinedColumns { columns, received_count, relabelled_units }) = join_columns(stored, &received) else {
+    let Some(JoinedColumns { columns, received_count, relabelled_units }) =
+        join_columns(stored, &received, rules.format)
+    else {
         return separate_tables();
     };
-    if let Some(units) = relabelled_units.filter(|_| rules.corrects_units != Some(true)) {
+    if let Some(units) = relabelled_units.clone().filter(|_| rules.corrects_units != Some(true)) {
         // A column has one unit, so no file can hold the readings of both.
         let unit_question = Some(format_unit_question(units, "make the source convert its earlier readings"));
         return Merge { unit_question, ..Merge::new(stored_text, 0, stored_rows) };
@@ -281,8 +288,11 @@ fn merge_tables<'a>(
     text.extend(received.lines[first_line + received_rows.len()..].concat());
     let earlier_text =
         (!earlier_rows.is_empty()).then(|| [stored.lines[..stored.row_indexes[0]].concat(), earlier_rows].concat());
-    let unit_question = cell_merger.find_relabelled_units().map(|units| format_unit_question(units, "set it to false"));
-    Merge { earlier_text, unit_question, ..Merge::new(text, count_new_rows(&matches), kept_rows) }
+    let units = cell_merger.find_relabelled_units().or(relabelled_units);
+    let has_corrected_unit = units.is_some() && rules.corrects_units == Some(true);
+    let unit_question =
+        units.filter(|_| !has_corrected_unit).map(|units| format_unit_question(units, "set it to false"));
+    Merge { earlier_text, unit_question, has_corrected_unit, ..Merge::new(text, count_new_rows(&matches), kept_rows) }
 }
 
 /// Whether `copy`, an earlier text of the fetched file at `path`, has a row that no file of its directory has.
@@ -301,7 +311,8 @@ pub fn has_lost_rows(path: &Path, copy: &[u8]) -> io::Result<bool> {
         return Ok(false);
     }
     let rules = MergeRules { corrects_units: Some(true), ..MergeRules::default() };
-    let kept_rows = merge_rows(copy, &current, rules).kept_rows;
+    let copy = adopt_offsets(copy, &current);
+    let kept_rows = merge_rows(&copy, &current, rules).kept_rows;
     let mut rows: HashSet<_> = kept_rows.into_iter().map(trim_cell).collect();
     // A new fetch may have stored the rows under other periods.
     let entries = path.parent().and_then(|directory| directory.read_dir().ok()).into_iter().flatten();

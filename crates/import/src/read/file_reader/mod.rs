@@ -54,6 +54,8 @@ pub(crate) struct FileReader<'a> {
     settings: &'a Settings,
     format: &'a LogFormat,
     pub dialect: Dialect,
+    /// See [`crate::read::source::Source::text_column_names`].
+    pub text_column_names: Option<Vec<String>>,
     label: FileLabel,
     layout: Option<Arc<Layout>>,
     /// For each of [`Settings::tags`], its conversion under the current header.
@@ -94,6 +96,7 @@ impl<'a> FileReader<'a> {
             settings,
             format,
             dialect,
+            text_column_names: None,
             label,
             layout: None,
             conversions: vec![None; settings.tags.len()],
@@ -348,7 +351,15 @@ impl<'a> FileReader<'a> {
             let get_task_unit = |tag: FileTag| settings.schema.fields[settings.tags[tag.0].field_index].unit.as_deref();
             let quantity = (group.tag.is_some(), get_task_unit(get_tag(first_record)));
             let stated_units = self.uncertain_units.find_unit_columns(batch, value_column.column, quantity);
-            let decoder = self.create_decoder(get_tag(first_record));
+            let is_number_column =
+                |names: &Vec<String>| !names.contains(&crate::normalize_name(&batch.layout.names[value_column.column]));
+            let dialect = match self.text_column_names.as_ref().is_some_and(is_number_column) {
+                true => self.dialect.adapt_to_number_column(self.format),
+                false => self.dialect,
+            };
+            let create_decoder =
+                |(index, conversion): FileTag| CellDecoder::new(settings, index, conversion, dialect, &self.label);
+            let decoder = create_decoder(get_tag(first_record));
             let slot = decoder.field.slot;
             let is_uniform = group.tag.is_none()
                 && group.quality.is_none()
@@ -383,7 +394,7 @@ impl<'a> FileReader<'a> {
                             uncertain_lines.entry((*column, tag.0, unit.symbol)).or_insert(line);
                         }
                     }
-                    let decode_cell = || self.create_decoder(tag).decode_cell(&cells, index, line, rows);
+                    let decode_cell = || create_decoder(tag).decode_cell(&cells, index, line, rows);
                     decoded_values.push(record.has_good_quality.then(decode_cell).unwrap_or(INVALID));
                 }
                 for ((column, tag_index, symbol), line) in uncertain_lines {
