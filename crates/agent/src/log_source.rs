@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use pessimist_files::PRIVATE_MODE;
-use pessimist_import::{WarningKind, import_log, list_log_files};
+use pessimist_import::{WarningKind, hide_day_changes, import_log, list_log_files};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, write_record};
 use pessimist_task::disclosure::clip_selective_columns;
@@ -16,7 +16,7 @@ use crate::allocator::release_freed_memory;
 use crate::background::Problem;
 use crate::log_analysis::{LogAnalysis, check_advice_states, check_transition_count};
 use crate::log_paths::check_log_paths;
-use crate::training_config::restrict_plant_config;
+use crate::training_config::{is_approved, restrict_plant_config};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -148,6 +148,9 @@ impl LogSource {
         let (mut log, report) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
         report.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.message));
         clip_selective_columns(task, &mut log);
+        if !is_approved(&self.config, task) {
+            hide_day_changes(task, &plant, &mut log);
+        }
         // The analysis cannot reuse all of the import's freed buffers, which would add to the peak of a large log.
         release_freed_memory();
         Ok(log)
@@ -222,5 +225,52 @@ mod tests {
             source.analyze_log(&task).map_err(|problem| problem.cause).unwrap().transition_count
         };
         assert_eq!(["reward", "corrected_reward"].map(count_transitions), [400, 300]);
+    }
+
+    fn import_rows(columns: &str, format: &str) -> Log {
+        let directory = tempfile::tempdir().unwrap();
+        let log_path = directory.path().join("log.csv");
+        // The rows are from 29 March until 2 April 1970.
+        let format_row = |step: usize| format!("{},{},{},1\n", 300 * (87 * 288 + step), 40 + step % 7, 50 + step % 11);
+        let rows: String = (0..1440).map(format_row).collect();
+        std::fs::write(&log_path, format!("timestamp,level,inflow,reward\n{rows}")).unwrap();
+        let text =
+            format!("shared_columns = ['level', 'inflow', 'reward']\nformat.timestamp_unit = 'seconds'\n{format}");
+        let config = SiteConfig {
+            data_directory: directory.path().into(),
+            logs: vec![log_path],
+            ..toml::from_str(&text).unwrap()
+        };
+        let task =
+            Task::parse_toml(&TASK_TEXT.replace(r#"observations = [{ name = "level", min = 0, max = 100 }]"#, columns));
+        LogSource::new("north".parse().unwrap(), config)
+            .import_files(&task.unwrap())
+            .map_err(|problem| problem.cause)
+            .unwrap()
+    }
+
+    #[test]
+    fn seasonal_price_that_cancels_except_at_midnight_selects_no_row() {
+        let columns = "observations = [{ name = 'level', min = 0, max = 100 }]
+            inputs = [
+                { name = 'price', min = 0, max = 100, expression = '40 + 10 * (day_of_year < 90)' },
+                { name = 'step_cost', min = 0, max = 1e5, expression = 'price * lag(level, 1)' },
+            ]
+            reward.expression = 'price * level - next(step_cost)'";
+        for zone in ["UTC", "Asia/Kolkata"] {
+            let format = format!("format.time_zone = '{zone}'");
+            let count_selected_rows =
+                |format: &str| import_rows(columns, format).rewards.iter().filter(|reward| **reward != 0.0).count();
+            assert_eq!(count_selected_rows(&format), 0);
+            assert_eq!(count_selected_rows(&format!("{format}\napproved_tasks = ['*']")), 1);
+        }
+    }
+
+    #[test]
+    fn difference_from_a_clamped_clock_selects_no_row() {
+        let columns = "inputs = [{ name = 'clamped', min = 0, max = 25999.9, expression = 'CLOCK' }]
+            observations = [{ name = 'masked', min = -1e9, max = 1e9, expression = 'CLOCK - clamped' }]";
+        let log = import_rows(&columns.replace("CLOCK", "288 * day_of_year + 12 * hour_of_day"), "");
+        assert_eq!(log.observations, [0.0; 657]);
     }
 }

@@ -80,7 +80,7 @@ impl Trainer {
                 }
             }
         }
-        let noise = UploadNoise::new(&log, learner.get_sample());
+        let noise = UploadNoise::new(&task, &log, learner.get_sample());
         drop(log);
         let learner = Arc::new(Mutex::new(learner));
         // The site's policy is derived from the whole log.

@@ -19,15 +19,18 @@ pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Resul
     restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
 }
 
-fn check_approval(config: &SiteConfig, task: &Task) -> Result<(), Problem> {
+pub(crate) fn is_approved(config: &SiteConfig, task: &Task) -> bool {
     let approval_id = compute_approval_id(task);
-    let is_approved = config.approved_tasks.iter().any(|entry| *entry == approval_id || entry == ANY_TASK);
-    let Some(risk) = find_disclosure_risk(task).filter(|_| !is_approved) else {
+    config.approved_tasks.iter().any(|entry| *entry == approval_id || entry == ANY_TASK)
+}
+
+fn check_approval(config: &SiteConfig, task: &Task) -> Result<(), Problem> {
+    let Some(risk) = find_disclosure_risk(task).filter(|_| !is_approved(config, task)) else {
         return Ok(());
     };
     Err(Problem::new(
         format!("the task could reveal single rows, so the site's engineer must approve it: {risk}"),
-        anyhow!("to allow that, add {approval_id:?} to approved_tasks in site.toml"),
+        anyhow!("to allow that, add {:?} to approved_tasks in site.toml", compute_approval_id(task)),
     ))
 }
 

@@ -60,7 +60,7 @@ impl SimulatedSite {
             id: id.parse()?,
             fault: None,
             is_always_reporting: true,
-            noise: UploadNoise::new(log, learner.get_sample()),
+            noise: UploadNoise::new(task, log, learner.get_sample()),
             learner,
             model,
             outbox: Vec::new(),

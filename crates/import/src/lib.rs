@@ -11,6 +11,7 @@ mod column_names;
 mod constants;
 mod constraint_formulas;
 mod contracts;
+mod day_changes;
 mod derive;
 mod diagnosis;
 mod draft;
@@ -38,6 +39,7 @@ mod write;
 use pessimist_task::*;
 
 pub use column_names::{is_same_column_name, is_unit_column_name, split_column_unit};
+pub use day_changes::hide_day_changes;
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
 pub use feed_observer::{FeedObserver, LineSummary};

@@ -4,8 +4,9 @@
 use std::slice::SliceIndex;
 
 use pessimist_nn::TensorMap;
-use pessimist_task::Log;
-use pessimist_task::disclosure::find_common_ranges;
+use pessimist_task::disclosure::{SelectiveColumns, find_common_ranges};
+use pessimist_task::schema::Slot;
+use pessimist_task::{Coverage, Log, Task};
 use pessimist_types::Hash;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -44,6 +45,9 @@ pub struct UploadNoise {
     /// The width of each observation's and each action's common range, in the log or the sample if that is greater.
     observation_widths: Vec<f32>,
     action_widths: Vec<f32>,
+    selective_columns: SelectiveColumns,
+    /// The coverage of each selective observation, whose extremes may be one row's values.
+    coverages: Vec<(usize, [f32; 2])>,
 }
 
 /// The width and the standard deviation of a column. Both are 0 for a constant one, which stays exact.
@@ -51,6 +55,8 @@ pub struct UploadNoise {
 struct Spread {
     width: f32,
     scale: f32,
+    /// See [`SelectiveColumns::get_noise_factor`].
+    factor: f32,
 }
 
 fn hash_values(values: &[f32]) -> Hash {
@@ -63,7 +69,14 @@ fn read_values(tensors: &TensorMap, name: &str) -> Vec<f32> {
 
 impl UploadNoise {
     /// `sample` holds the rows of `log` that the learner trains on.
-    pub fn new(log: &Log, sample: &Log) -> Self {
+    pub fn new(task: &Task, log: &Log, sample: &Log) -> Self {
+        let selective_columns = SelectiveColumns::new(task);
+        let create_coverage = |(slot, [low, high]): (Slot, [f32; 2])| {
+            let Slot::Observation(index) = slot else { return None };
+            let variable = &task.observations[index];
+            Some((index, Coverage::round_bounds([low, high].map(|bound| bound.clamp(variable.min, variable.max)))))
+        };
+        let coverages = selective_columns.list_ranges(sample).into_iter().filter_map(create_coverage).collect();
         let list_widths = |blocks: [&[f32]; 2], column_count| {
             let ranges = blocks.map(|values| find_common_ranges(values, column_count));
             let measure_width =
@@ -76,6 +89,8 @@ impl UploadNoise {
             row_count: sample.count_rows(),
             observation_widths: list_widths([&log.observations, &sample.observations], sample.observation_count),
             action_widths: list_widths([&log.actions, &sample.actions], sample.action_count),
+            selective_columns,
+            coverages,
         }
     }
 
@@ -97,15 +112,22 @@ impl UploadNoise {
         tensors.insert_tensor(name, &shape, values);
     }
 
-    fn perturb_moments(&self, tensors: &mut TensorMap, name: &str, common_widths: &[f32]) -> Vec<Spread> {
+    fn perturb_moments(
+        &self,
+        tensors: &mut TensorMap,
+        name: &str,
+        common_widths: &[f32],
+        get_slot: fn(usize) -> Slot,
+    ) -> Vec<Spread> {
         let mut spreads = Vec::new();
         self.update_tensor(tensors, name, .., |values, draw_normal| {
             let (means, scales) = values.split_at_mut(common_widths.len());
             for ((mean, scale), &common_width) in means.iter_mut().zip(scales).zip(common_widths) {
                 let width = common_width.max(MIN_WIDTH_SCALE_COUNT * *scale);
-                spreads.push(Spread { width, scale: *scale });
+                let factor = self.selective_columns.get_noise_factor(get_slot(spreads.len()));
+                spreads.push(Spread { width, scale: *scale, factor });
                 if *scale > 0.0 {
-                    let row_weight = MOMENT_NOISE_FACTOR / self.row_count as f32;
+                    let row_weight = MOMENT_NOISE_FACTOR * factor / self.row_count as f32;
                     *mean += row_weight * width * draw_normal();
                     // One row adds at most about `width^2 / row_count` to the variance.
                     *scale *=
@@ -130,9 +152,13 @@ impl UploadNoise {
             for component in values.chunks_exact_mut(1 + columns.len()) {
                 let noise = self.compute_cluster_noise(component[0], MIXTURE_ROW_COUNT);
                 for (value, &column) in component[1..].iter_mut().zip(&columns) {
-                    let Spread { width, scale } = spreads[column];
-                    *value +=
-                        if scale > 0.0 { (noise * width / scale).min(MAX_RELATIVE_NOISE) * draw_normal() } else { 0.0 };
+                    let Spread { width, scale, factor } = spreads[column];
+                    if scale > 0.0 {
+                        let deviation = (noise * width / scale).min(MAX_RELATIVE_NOISE);
+                        *value += deviation * factor * draw_normal();
+                        // The merge flags a mixture that is much wider than its moments. The column has `column + 2` values.
+                        *value /= (1.0 + (column + 2) as f32 * deviation.powi(2) * (factor.powi(2) - 1.0)).sqrt();
+                    }
                 }
             }
         });
@@ -143,7 +169,10 @@ impl UploadNoise {
         self.update_tensor(tensors, name, .., |values, draw_normal| {
             for (means, &weight) in values.chunks_exact_mut(spreads.len()).zip(&weights) {
                 let noise = self.compute_cluster_noise(weight, GAIN_MODEL_ROW_COUNT);
-                means.iter_mut().zip(spreads).for_each(|(mean, spread)| *mean += noise * spread.width * draw_normal());
+                means
+                    .iter_mut()
+                    .zip(spreads)
+                    .for_each(|(mean, spread)| *mean += noise * spread.width * spread.factor * draw_normal());
             }
         });
     }
@@ -153,7 +182,7 @@ impl UploadNoise {
         self.update_tensor(tensors, name, ..spreads.len(), |values, draw_normal| {
             for (magnitude, spread) in values.iter_mut().zip(spreads).filter(|(magnitude, _)| **magnitude > 0.0) {
                 let ratio = spread.width / *magnitude;
-                let noise = MOMENT_NOISE_FACTOR * ratio * (1.0 + 0.5 * ratio) / self.row_count as f32;
+                let noise = MOMENT_NOISE_FACTOR * spread.factor * ratio * (1.0 + 0.5 * ratio) / self.row_count as f32;
                 *magnitude *= (noise.min(MAX_RELATIVE_NOISE) * draw_normal()).exp();
             }
         });
@@ -177,8 +206,14 @@ impl UploadNoise {
 
     /// `tensors` are those of a whole upload, with its gain model.
     pub fn perturb_statistics(&self, tensors: &mut TensorMap) {
-        let observations = self.perturb_moments(tensors, "observation_moments", &self.observation_widths);
-        let actions = self.perturb_moments(tensors, "action_moments", &self.action_widths);
+        let observations =
+            self.perturb_moments(tensors, "observation_moments", &self.observation_widths, Slot::Observation);
+        let actions = self.perturb_moments(tensors, "action_moments", &self.action_widths, Slot::Action);
+        self.update_tensor(tensors, "coverage", .., |bounds, _| {
+            for &(index, [low, high]) in &self.coverages {
+                (bounds[index], bounds[observations.len() + index]) = (low, high);
+            }
+        });
         self.perturb_mixture(tensors, "logged_states", &observations);
         self.perturb_mixture(tensors, "visited_states", &observations);
         self.perturb_cluster_means(tensors, "evaluator.state", &observations);
@@ -201,8 +236,11 @@ mod tests {
 
     #[test]
     fn only_a_small_whole_number_stays_exact() {
-        let (observation_widths, action_widths) = (Vec::new(), Vec::new());
-        let noise = UploadNoise { secret: hash_values(&[]), row_count: 600, observation_widths, action_widths };
+        let text = "name = 'tank'\nstep_seconds = 300\ndiscount = 0.9
+            observations = [{ name = 'level', min = 0, max = 1 }]
+            actions = [{ name = 'inflow', min = 0, max = 1 }]";
+        let noise = UploadNoise::new(&Task::parse_toml(text).unwrap(), &Log::default(), &Log::default());
+        let noise = UploadNoise { row_count: 600, ..noise };
         let (values, mut tensors) = ([2.0, 256.0, 0.5, 1e7, -1e12], TensorMap::default());
         tensors.insert_vector("constraint_effects", values.to_vec());
         noise.perturb_coefficients(&mut tensors, "constraint_effects", ..);

@@ -32,16 +32,21 @@ impl Coverage {
         let select_row = |index: usize| index * 2_654_435_761 % log.count_rows();
         let rows: Vec<_> = (0..log.count_rows().min(SAMPLE_ROW_COUNT)).map(select_row).collect();
         let tail_count = (TAIL_SHARE * rows.len() as f64) as usize;
-        let find_bounds = |column: usize| {
+        let find_bounds = |column: usize| -> (f32, f32) {
             let mut values: Vec<_> = rows.iter().map(|&row| log.get_observation(row)[column]).collect();
-            let [low, high] = [tail_count, rows.len() - 1 - tail_count]
+            let bounds = [tail_count, rows.len() - 1 - tail_count]
                 .map(|rank| *values.select_nth_unstable_by(rank, f32::total_cmp).1);
-            let width = (high - low).max(ROUNDING_SHARE * high.abs()).max(1e-12);
-            let grid = (ROUNDING_SHARE * width).log2().floor().exp2();
-            (((low / grid).ceil() - 1.0) * grid, ((high / grid).floor() + 1.0) * grid)
+            Self::round_bounds(bounds).into()
         };
         let (low, high) = (0..log.observation_count).map(find_bounds).unzip();
         Self { format_version: FORMAT_VERSION, low, high }
+    }
+
+    /// Rounds a lower and an upper bound outwards.
+    pub fn round_bounds([low, high]: [f32; 2]) -> [f32; 2] {
+        let width = (high - low).max(ROUNDING_SHARE * high.abs()).max(1e-12);
+        let grid = (ROUNDING_SHARE * width).log2().floor().exp2();
+        [((low / grid).ceil() - 1.0) * grid, ((high / grid).floor() + 1.0) * grid]
     }
 
     pub fn count_values(observation_count: usize) -> usize {

@@ -8,16 +8,19 @@ use std::collections::BTreeSet;
 
 use pessimist_stats::Real;
 
+use crate::Task;
 use crate::expression::{ClockPart, Term};
 use crate::polynomial::Polynomial;
 use crate::schema::{Field, Schema, Slot};
-use crate::{Log, Task};
+pub use crate::selective_columns::{SelectiveColumns, clip_selective_columns};
 
 /// The most rows of a selective column that one logged row may determine.
 const MAX_AFFECTED_ROW_COUNT: usize = 8;
 /// The number of rows that must reach a value before it counts toward a column's range.
-const RANGE_ROW_COUNT: usize = 2 * MAX_AFFECTED_ROW_COUNT;
+pub(crate) const RANGE_ROW_COUNT: usize = 2 * MAX_AFFECTED_ROW_COUNT;
 
+/// The longest time around midnight whose rewards a site replaces, so that the reward can read the day at two offsets.
+const MAX_HIDDEN_SECONDS: f64 = 1800.0;
 /// The largest value of any part of the clock.
 const MAX_CLOCK_VALUE: f64 = 366.0;
 /// The fewest known values with a common range.
@@ -134,14 +137,18 @@ fn compile_schema(task: &Task) -> Schema {
 /// Returns the first expression of `task` whose result neither [`clip_selective_columns`] nor an upload's noise hides.
 /// It reads no log, since a refusal that depends on a row would reveal that row.
 pub fn find_disclosure_risk(task: &Task) -> Option<DisclosureRisk> {
-    let find_risk = |task: &Task| {
+    let find_risk = |task: &Task, hides_day_changes: bool| {
         let schema = compile_schema(task);
         let columns = list_dependencies(&schema);
         let operands = schema.soft_sensors.iter().flat_map(|sensor| &sensor.operands);
         schema.fields.iter().chain(operands).find_map(|field| {
+            let is_hidden =
+                hides_day_changes && std::ptr::eq(field, &schema.fields[schema.find_field_index(Slot::Reward)]);
             match Dependencies::from_field(field, &schema, &columns) {
                 column if !column.is_selective() || !column.reads_log => None,
-                column if column.can_select_time() => Some(DisclosureRisk::SelectsTime(field.name.clone())),
+                column if column.can_select_time() && !is_hidden => {
+                    Some(DisclosureRisk::SelectsTime(field.name.clone()))
+                }
                 column => (column.windows.len() > MAX_AFFECTED_ROW_COUNT)
                     .then(|| DisclosureRisk::CopiesRow(field.name.clone())),
             }
@@ -152,7 +159,20 @@ pub fn find_disclosure_risk(task: &Task) -> Option<DisclosureRisk> {
         metric_task.columns.reward = format!("metrics.{}", metric.name);
         metric_task
     };
-    find_risk(task).or_else(|| task.metrics.iter().find_map(|metric| find_risk(&select_metric(metric))))
+    find_risk(task, find_reward_day_offsets(task).is_some())
+        .or_else(|| task.metrics.iter().find_map(|metric| find_risk(&select_metric(metric), false)))
+}
+
+/// Returns the lowest and the highest offset, in steps, if the reward can select a time only by reading the day at
+/// nearby offsets. It then selects no row but those in which the days differ, whose rewards a site must hide.
+pub fn find_reward_day_offsets(task: &Task) -> Option<(isize, isize)> {
+    let schema = compile_schema(task);
+    let reward = list_dependencies(&schema).swap_remove(schema.find_field_index(Slot::Reward));
+    let selects_by_day =
+        reward.is_selective() && reward.reads_log && reward.can_select_time() && !reward.reads_hour_of_day;
+    reward
+        .day_offsets
+        .filter(|(min, max)| selects_by_day && (max - min + 1) as f64 * task.step_seconds <= MAX_HIDDEN_SECONDS)
 }
 
 /// Returns the entry of `approved_tasks` that approves `task`. Unlike the task's hash, it covers the metrics.
@@ -213,15 +233,14 @@ pub fn mark_selective_constraints(task: &Task) -> Vec<bool> {
     is_selective
 }
 
-/// Applies [`clip_column`] to each selective observation and action.
-pub fn clip_selective_columns(task: &Task, log: &mut Log) {
+/// Returns each observation and action that is nonlinear in logged values, with the number of its rows that one logged
+/// row can determine.
+pub(crate) fn list_nonlinear_columns(task: &Task) -> Vec<(Slot, usize)> {
     let schema = compile_schema(task);
-    for (field, _) in schema.fields.iter().zip(list_dependencies(&schema)).filter(|(_, column)| column.is_selective()) {
-        let (values, column_count, column) = match field.slot {
-            Slot::Observation(column) => (&mut log.observations, log.observation_count, column),
-            Slot::Action(column) => (&mut log.actions, log.action_count, column),
-            _ => continue,
-        };
-        clip_column(values, column_count, column);
-    }
+    let columns = schema.fields.iter().map(|field| field.slot).zip(list_dependencies(&schema));
+    columns
+        .filter(|(slot, _)| matches!(slot, Slot::Observation(_) | Slot::Action(_)))
+        .filter(|(_, column)| column.polynomial.is_nonlinear() && column.reads_log)
+        .map(|(slot, column)| (slot, column.windows.len()))
+        .collect()
 }

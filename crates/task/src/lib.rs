@@ -12,6 +12,7 @@ mod log;
 mod memory;
 mod polynomial;
 pub mod schema;
+mod selective_columns;
 mod signals;
 mod task;
 

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use exmex::{BinOp, MakeOperators, Operator};
 
 use crate::expression::Operators;
-use crate::schema::{Field, RANGE_TOLERANCE, Slot};
+use crate::schema::{Field, Slot};
 
 /// The highest degree of a polynomial that is not selective.
 const MAX_DEGREE: u32 = 3;
@@ -46,6 +46,11 @@ impl Polynomial {
         self.degree > MAX_DEGREE
     }
 
+    /// A factor can be 0 in nearly every row of a log, as the change of a setpoint or a rounding error can.
+    pub fn is_nonlinear(self) -> bool {
+        self.degree > 1
+    }
+
     /// An `error` that is NaN exceeds the limit.
     fn limit_error(self, error: f64, max_error: f64) -> Self {
         let is_accurate = error <= max_error * self.min_coefficient && self.min_coefficient >= MIN_COEFFICIENT;
@@ -67,11 +72,13 @@ impl Polynomial {
         // change is then a small share of the reading in any unit.
         let (is_product, width) = (self.coefficient_sum == self.min_coefficient, field.max - field.min);
         let measure_error = |excess: f64, bound: f64| {
-            if is_product && width <= 2.0 * bound.abs() { 0.0 } else { excess.min(RANGE_TOLERANCE * width) }
+            if is_product && width <= 2.0 * bound.abs() { 0.0 } else { excess.min(field.get_max_clamping()) }
         };
         let clamping_error =
             measure_error(field.min - self.min, field.min).max(measure_error(self.max - field.max, field.max));
-        let stored = Self { min: self.min.max(field.min), max: self.max.min(field.max), ..self };
+        let tolerance = field.get_range_tolerance();
+        let stored =
+            Self { min: self.min.max(field.min - tolerance), max: self.max.min(field.max + tolerance), ..self };
         stored.limit_error(rounding_error, MAX_ROUNDING_ERROR).limit_error(clamping_error, MAX_CLAMPING_ERROR)
     }
 

@@ -6,7 +6,9 @@ use crate::expression::{Expression, Scope, Term};
 use crate::{Constraint, RatioEstimate, SoftSensor, Task, Variable};
 
 /// The share of its range by which a value may exceed a bound, through rounding in a unit conversion or a text file.
-pub(crate) const RANGE_TOLERANCE: f64 = 1e-5;
+const RANGE_TOLERANCE: f64 = 1e-5;
+/// The most by which an input or an observation with an expression is clamped. It covers the drift of a rolling sum.
+const MAX_DERIVED_CLAMPING: f64 = 1e-9;
 
 /// An empty cell. Another row with the same timestamp, or a held value, may still fill it.
 pub const MISSING: f64 = f64::NAN;
@@ -58,19 +60,30 @@ impl Field {
         }
     }
 
-    /// Returns `value` within the field's range, or else the marker for what is wrong with it.
+    /// Returns by how much a valid value may exceed a bound.
+    pub(crate) fn get_range_tolerance(&self) -> f64 {
+        RANGE_TOLERANCE * (self.max - self.min)
+    }
+
+    /// Returns the most by which a valid value is clamped. A derived value that is further out stays as it is, since its
+    /// difference from the same expression without a bound would be nonzero in single rows.
+    pub(crate) fn get_max_clamping(&self) -> f64 {
+        let is_exact = !self.get_terms().is_empty() && !matches!(self.slot, Slot::Action(_));
+        self.get_range_tolerance().min(if is_exact { MAX_DERIVED_CLAMPING } else { f64::INFINITY })
+    }
+
+    /// Returns `value` if it is within the field's range or its tolerance, or else the marker for what is wrong with it.
     #[inline]
     pub fn check_range(&self, value: f64) -> f64 {
         if (self.min..=self.max).contains(&value) {
             return value;
         }
         let clamped = value.clamp(self.min, self.max);
-        if !value.is_finite() {
-            INVALID
-        } else if (value - clamped).abs() <= RANGE_TOLERANCE * (self.max - self.min) && self.slot != Slot::Reward {
-            clamped
-        } else {
-            OUT_OF_RANGE
+        match (value - clamped).abs() {
+            _ if !value.is_finite() => INVALID,
+            excess if excess > self.get_range_tolerance() || self.slot == Slot::Reward => OUT_OF_RANGE,
+            excess if excess > self.get_max_clamping() => value,
+            _ => clamped,
         }
     }
 

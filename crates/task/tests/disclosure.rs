@@ -88,6 +88,7 @@ fn only_a_selective_column_loses_the_values_of_a_few_rows() {
     };
     let get_rare_value = |row| if row < 15 { 500.0 } else { 7.0 };
     assert_eq!(clip_column("7 + level * (flow > 999)", &get_rare_value), [7.0; 300]);
+    assert_eq!(clip_column("7 + level * (flow - lag(flow, 1))", &get_rare_value), [7.0; 300]);
     assert_eq!(clip_column("level - lag(level, 1)", &get_rare_value)[0], 500.0);
     let get_sine = |row| (row as f32 / 45.0).sin();
     assert_eq!(clip_column("sin(level)", &get_sine), (0..300).map(get_sine).collect::<Vec<_>>());
@@ -122,7 +123,7 @@ fn a_column_is_selective_if_its_range_or_precision_distorts_it() {
         find_disclosure_risk(&Task::parse_toml(&text).unwrap())
     };
     for (input, observation) in [
-        ("min = 0, max = 1e20, expression = '1 - 1e4 * (flow - 512.3)^2'", "helper * lag(inflow, 1)"),
+        ("min = 0, max = 1, expression = '1e-19 - 1e-15 * (flow - 512.3)^2'", "helper * lag(inflow, 1)"),
         ("min = 0, max = 1e3", "flow + 1e10"),
         ("min = 0, max = 1e16, expression = '1.5 * 2^52'", "flow + helper - helper"),
         ("min = 0, max = 1, expression = '1e-18'", "flow * helper + 1 - 1"),
@@ -147,4 +148,26 @@ fn the_day_at_two_offsets_selects_a_time() {
         assert_eq!(find_disclosure_risk(&task), Some(DisclosureRisk::SelectsTime("derived".into())), "{mask}");
     }
     assert_eq!(find_disclosure_risk(&create_task("flow * (day_of_year < 120)", "lag(helper, 1)", "")), None);
+}
+
+/// A task puts known rows at the highest ranks, so that the next one is a selected row with an amplified value.
+#[test]
+fn no_rank_lets_one_row_decide_a_columns_range() {
+    let task = create_task("flow", "level * (flow > 999)", "");
+    for cover_count in 0..80 {
+        let find_maximum = |selected_value: f32| {
+            let mut builder = LogBuilder::new(&task);
+            builder.start_segment("tank", 0);
+            for row in 0..1000 {
+                let value = if row < cover_count { 1e8 } else { f32::from(row == cover_count) * selected_value };
+                builder.push_row(&[row as f32, value], &[1.0], 0.0, false);
+            }
+            let mut log = builder.build_log();
+            clip_selective_columns(&task, &mut log);
+            log.get_observation(0)[1]
+        };
+        for selected_value in [1.0, 1e2, 1e4, 1e6] {
+            assert!([0.0, 1e8].contains(&find_maximum(selected_value)), "{cover_count} {selected_value}");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use pessimist_task::Task;
 use pessimist_task::disclosure::{DisclosureRisk, find_disclosure_risk};
+use pessimist_task::schema::{OUT_OF_RANGE, Schema};
 
 /// `derived` has the range and the expression of a column whose mean is an observation.
 fn find_mean_risk([min, max]: [f64; 2], derived: &str) -> Option<DisclosureRisk> {
@@ -20,28 +21,29 @@ fn mean_of_a_unit_conversion_needs_no_approval() {
         ([0.0, 4e6], "min = 0, max = 25, expression = 'reading / 100000'"),
         ([0.0, 1e9], "min = 0, max = 50, expression = 'reading * 1e-6'"),
         ([-1e9, 1e9], "min = -50, max = 50, expression = '-reading / 1e6'"),
+        ([0.0, 4e6], "min = -1, max = 25, expression = 'reading / 100000 - 1'"),
+        ([0.0, 4e6], "min = 1, max = 25, expression = 'reading / 100000'"),
+        ([-1e9, 1e9], "min = -5, max = 50, expression = '(reading + lag(reading, 1)) / 1e6'"),
     ] {
         assert_eq!(find_mean_risk(range, derived), None, "{derived}");
     }
 }
 
-/// See `journal/bugs/open/bug-offset-conversion-needs-approval.md`.
 #[test]
-#[should_panic(expected = "the task needs approval")]
-fn mean_of_a_unit_conversion_with_an_offset_needs_no_approval() {
-    let risk = find_mean_risk([0.0, 4e6], "min = -1, max = 25, expression = 'reading / 100000 - 1'");
-    assert!(risk.is_none(), "the task needs approval");
+fn clamping_that_can_bend_a_tiny_value_needs_approval() {
+    let risk = find_mean_risk([0.0, 1e3], "min = 0, max = 1, expression = '(reading - 500) * 1e-12'");
+    assert_eq!(risk, Some(DisclosureRisk::CopiesRow("average".into())));
 }
 
 #[test]
-fn clamping_that_can_bend_a_small_reading_needs_approval() {
-    for (range, derived) in [
-        ([0.0, 1e3], "min = 0.005, max = 1e7, expression = 'reading / 100000'"),
-        ([-1e3, 1e3], "min = 0, max = 1e7, expression = 'reading / 100000'"),
-        ([0.0, 1e3], "min = -1e12, max = 500, expression = 'reading'"),
-        ([0.0, 1e3], "min = 0, max = 1000000500, expression = 'reading + 1e9'"),
-    ] {
-        assert_eq!(find_mean_risk(range, derived), Some(DisclosureRisk::CopiesRow("average".into())), "{derived}");
+fn derived_value_within_the_tolerance_of_a_wide_range_is_not_clamped() {
+    let text = "name = 'tank'\nstep_seconds = 300\ndiscount = 0.9
+        inputs = [{ name = 'reading', min = 0, max = 1e7 }, { name = 'derived', min = 0, max = 1e7, expression = 'reading' }]
+        observations = [{ name = 'level', min = 0, max = 1e7, expression = 'reading' }]
+        actions = [{ name = 'inflow', min = 0, max = 1e3 }]";
+    let fields = Schema::new(&Task::parse_toml(text).unwrap()).unwrap().fields;
+    for field in &fields[1..3] {
+        assert_eq!([-1e-12, -50.0, -500.0].map(|value| field.check_range(value)), [0.0, -50.0, OUT_OF_RANGE]);
     }
 }
 
@@ -60,27 +62,14 @@ fn find_reward_risk(cost: &str) -> Option<DisclosureRisk> {
     find_disclosure_risk(&Task::parse_toml(&text).unwrap())
 }
 
-/// This reward is 0 in every row but the last one of day 89.
 #[test]
-fn seasonal_price_that_cancels_except_at_midnight_needs_approval() {
-    assert_eq!(find_reward_risk("price * level / 12"), Some(DisclosureRisk::SelectsTime("reward".into())));
-}
-
-/// See `journal/bugs/open/bug-ordinary-task-needs-approval.md`.
-#[test]
-#[should_panic(expected = "the task needs approval")]
 fn seasonal_price_at_two_steps_needs_no_approval() {
-    assert!(find_reward_risk("price * lag(inflow, 1) / 12").is_none(), "the task needs approval");
+    assert_eq!(find_reward_risk("price * lag(inflow, 1) / 12"), None);
 }
 
-/// See `journal/bugs/open/bug-clamping-residual-selects-a-row.md`.
 #[test]
-#[should_panic(expected = "the mask is accepted")]
-fn difference_from_a_clamped_clock_needs_approval() {
-    let text = "name = 'tank'\nstep_seconds = 300\ndiscount = 0.9
-        inputs = [{ name = 'clamped', min = 0, max = 92399.5, expression = 'CLOCK' }]
-        observations = [{ name = 'masked', min = -1e9, max = 1e9, expression = '(CLOCK - clamped) * lag(inflow, 1)' }]
-        actions = [{ name = 'inflow', min = 0, max = 1e3 }]";
-    let task = Task::parse_toml(&text.replace("CLOCK", "288 * day_of_year + 12 * hour_of_day")).unwrap();
-    assert!(find_disclosure_risk(&task).is_some(), "the mask is accepted");
+fn seasonal_price_with_the_hour_or_at_distant_steps_needs_approval() {
+    for cost in ["price * level * hour_of_day", "lag(price, 100) * level"] {
+        assert!(matches!(find_reward_risk(cost), Some(DisclosureRisk::SelectsTime(_))), "{cost}");
+    }
 }

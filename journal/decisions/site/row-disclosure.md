@@ -43,6 +43,29 @@ root mean square, from which a covered mask decoded again. A test now searches a
 
 **Cost.** With a width of 5 standard deviations, the noise in a mean is 2% of a standard deviation at 256 rows, and 0.003% at 160,000. Its effect on the saving was not measured, beyond the tests of whole nights.
 `compare` adds the same noise. The mean of a selective column over more than 8 steps, such as daily degree hours, needs approval.
-So does that of a derived column which can leave a range of more than 1.6 million of its sensor's units, unless it is a product that leaves at a bound far from 0, as a unit conversion does.
+
+## Ranks, copies and columns
+
+A third tester decoded rows from the coverage, and from 8 copies of each bit in 44 columns. Both needed a cover: a term that gives the column a range, so that the clipping keeps the selected row.
+These options were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Count `running` among each column's dependencies | A column's range selects a day too, and a mask of values needs no clock |
+| Take the coverage at rank 16 | A cover of 15 rows puts the selected row there. That row then also sets the clipping range, and so the scale, which gives its value |
+| Noise in proportion to the declared range | It is sound, but a range of 1e6 would ruin an ordinary column |
+| Approval beyond a number of nonlinear operations | One row's value needs 3, and `(hour_of_day >= 6) * (hour_of_day < 22) * level / flow` has 3 |
+| **A secret rank, a test of stability, secret margins, and noise for the whole task** | Chosen |
+
+The *sensitivity* is the Euclidean norm of the numbers of copies in all selective observations and actions. Every product of logged values counts as selective here, since a factor can be 0 in nearly all rows of a site's log.
+The rank is drawn from one to two steps of 16 times the sensitivity, and moves inward while the range is over four times that of the next step. Their noise is multiplied by twice the sensitivity.
+In a mixture, that first made the merge flag the upload as inconsistent, so the noisy values are scaled back.
+The templates have no such column, so their uploads are unchanged.
+
+## Rules that refused ordinary tasks
+
+- *Clamping.* The rule on its size refused unit conversions, and its exemption left a mask. Now a derived value is not clamped, beyond the drift of a rolling sum.
+- *The day at two offsets.* A seasonal price and the mask of a day's last row differ by an accepted reward, so no static rule separates them. Dropping the rows at midnight would cut every segment to a day.
+  The site replaces their rewards instead, and the day is then equal at all offsets.
 
 **What remains** is [open](../../bugs/open/bug-many-tasks-narrow-down-a-row.md).

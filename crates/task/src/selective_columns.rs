@@ -1,0 +1,97 @@
+//! Bounds one row's share of the observations and actions that can single it out.
+//!
+//! A task can give a row any rank in such a column, so no fixed rank may decide a bound. The ranks and the margins are
+//! secret. See `journal/decisions/site/row-disclosure.md`.
+
+use crate::disclosure::{RANGE_ROW_COUNT, list_nonlinear_columns};
+use crate::schema::Slot;
+use crate::{Log, Task};
+
+/// A range counts if it is at most this many times as wide as the one that is a step of ranks further in.
+const MAX_WIDTH_RATIO: f32 = 4.0;
+/// The largest secret margin on each side of a range, as a share of its width.
+const MAX_MARGIN_SHARE: f32 = 0.5;
+/// A step of ranks is at most this share of a log, so that an ordinary column of a short log keeps its range.
+const MAX_STEP_SHARE: f32 = 1.0 / 16.0;
+
+/// The observations and actions of a task that are nonlinear in logged values.
+pub struct SelectiveColumns {
+    slots: Vec<Slot>,
+    /// The Euclidean norm of the numbers of rows that one logged row can determine in each column.
+    sensitivity: f32,
+}
+
+/// Returns the values of the block that holds `slot`, its number of columns, and the column of `slot`.
+fn get_block(log: &Log, slot: Slot) -> (&[f32], usize, usize) {
+    match slot {
+        Slot::Observation(column) => (&log.observations, log.observation_count, column),
+        Slot::Action(column) => (&log.actions, log.action_count, column),
+        _ => unreachable!("only observations and actions are listed"),
+    }
+}
+
+/// `sorted_values` is not empty. `draw_uniform` returns secret numbers from 0 to 1.
+fn find_secret_range(sorted_values: &[f32], step: usize, mut draw_uniform: impl FnMut() -> f32) -> [f32; 2] {
+    let last_rank = sorted_values.len() - 1;
+    let get_range = |rank: usize| match 2 * rank < last_rank {
+        true => [sorted_values[rank], sorted_values[last_rank - rank]],
+        false => [sorted_values[last_rank / 2]; 2],
+    };
+    let get_width = |rank| get_range(rank)[1] - get_range(rank)[0];
+    let mut rank = step + (draw_uniform() * step as f32) as usize;
+    while get_width(rank) > MAX_WIDTH_RATIO * get_width(rank + step) {
+        rank += step;
+    }
+    let ([low, high], max_margin) = (get_range(rank), MAX_MARGIN_SHARE * get_width(rank));
+    [low - draw_uniform() * max_margin, high + draw_uniform() * max_margin]
+}
+
+impl SelectiveColumns {
+    pub fn new(task: &Task) -> Self {
+        let (slots, row_counts): (_, Vec<_>) = list_nonlinear_columns(task).into_iter().unzip();
+        Self { slots, sensitivity: (row_counts.iter().map(|count| count * count).sum::<usize>() as f32).sqrt() }
+    }
+
+    /// Returns the factor of the noise in the sums of `slot`. More columns or copies then average no noise out.
+    pub fn get_noise_factor(&self, slot: Slot) -> f32 {
+        // A clipped value can lie about two widths from the column's usual one.
+        if self.slots.contains(&slot) { 2.0 * self.sensitivity } else { 1.0 }
+    }
+
+    /// Returns for each column a range that many rows reach, with secret margins.
+    pub fn list_ranges(&self, log: &Log) -> Vec<(Slot, [f32; 2])> {
+        if self.slots.is_empty() || log.count_rows() == 0 {
+            return Vec::new();
+        }
+        // Without the rewards, since an upload must not depend on the level of the costs.
+        let mut hasher = blake3::Hasher::new();
+        for values in [&log.observations, &log.actions].into_iter().flat_map(|block| block.chunks(16_384)) {
+            hasher.update(values.iter().map(|value| value.to_le_bytes()).collect::<Vec<_>>().as_flattened());
+        }
+        let mut secret = hasher.finalize_xof();
+        let mut draw_uniform = || {
+            let mut bytes = [0; 2];
+            secret.fill(&mut bytes);
+            f32::from(u16::from_le_bytes(bytes)) / 65_536.0
+        };
+        let step = (RANGE_ROW_COUNT as f32 * self.sensitivity).min(MAX_STEP_SHARE * log.count_rows() as f32);
+        let find_range = |&slot: &Slot| {
+            let (values, column_count, column) = get_block(log, slot);
+            let mut values = Vec::from_iter(values[column..].iter().step_by(column_count).copied());
+            values.sort_unstable_by(f32::total_cmp);
+            (slot, find_secret_range(&values, (step as usize).max(RANGE_ROW_COUNT), &mut draw_uniform))
+        };
+        self.slots.iter().map(find_range).collect()
+    }
+}
+
+/// Clamps each of the [`SelectiveColumns`] to three times its range, so that a column which singles out a few rows
+/// becomes constant. An ordinary column stays as it is.
+pub fn clip_selective_columns(task: &Task, log: &mut Log) {
+    for (slot, [low, high]) in SelectiveColumns::new(task).list_ranges(log) {
+        let (_, column_count, column) = get_block(log, slot);
+        let values = if matches!(slot, Slot::Action(_)) { &mut log.actions } else { &mut log.observations };
+        let (min, max) = (low - (high - low), high + (high - low));
+        values[column..].iter_mut().step_by(column_count).for_each(|value| *value = value.max(min).min(max));
+    }
+}
