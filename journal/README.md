@@ -173,7 +173,6 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
-- [clamping-residual-selects-a-row](bugs/open/bug-clamping-residual-selects-a-row.md): The difference from a clamped column can select a row
 - [corrected-unit-is-ignored](bugs/open/bug-corrected-unit-is-ignored.md): A corrected unit needs a setting
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
@@ -183,8 +182,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
-- [offset-conversion-needs-approval](bugs/open/bug-offset-conversion-needs-approval.md): The mean of a unit conversion with an offset needs approval
-- [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): A seasonal price at two steps needs approval
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
@@ -556,8 +553,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-drops-fetched-rows](bugs/fixed/site/bug-backup-drops-fetched-rows.md): `backup` replaced the last copy of fetched rows
 - [backup-omits-parent-path](bugs/fixed/site/bug-backup-omits-parent-path.md): `backup` omitted a log without naming it
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
+- [changed-delimiter-blocks-corrections](bugs/fixed/site/bug-changed-delimiter-blocks-corrections.md): After a change of the delimiter, one correction stopped the site
 - [check-log-accepts-emptied-directory](bugs/fixed/site/bug-check-log-accepts-emptied-directory.md): `check-log` accepted a log that the agent refused
+- [clamping-residual-selects-a-row](bugs/fixed/site/bug-clamping-residual-selects-a-row.md): The difference from a clamped column could select a row
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
+- [column-type-change-rescales-stored-text](bugs/fixed/site/bug-column-type-change-rescales-stored-text.md): A column's new type changed the meaning of its stored text
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
 - [compressed-inbox-stops-site](bugs/fixed/site/bug-compressed-inbox-stops-site.md): Compressing an inbox's file into the log stopped the site
@@ -568,6 +568,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
+- [corrected-unit-skips-older-files](bugs/fixed/site/bug-corrected-unit-skips-older-files.md): A confirmed unit applied only to the newest periods
+- [coverage-extracts-timed-rows](bugs/fixed/site/bug-coverage-extracts-timed-rows.md): An upload's coverage gave setpoints at chosen times
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
 - [cut-response-overwrites-value](bugs/fixed/site/bug-cut-response-overwrites-value.md): A response that ended within a number changed a stored value
 - [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
@@ -575,6 +577,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [dropped-rows-stop-backups](bugs/fixed/site/bug-dropped-rows-stop-backups.md): Deleting a fetched file as advised stopped the backups
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
+- [eight-copies-exceed-upload-noise](bugs/fixed/site/bug-eight-copies-exceed-upload-noise.md): Eight copies of a row exceeded an upload's noise
 - [empty-mount-point-fails-audit](bugs/fixed/site/bug-empty-mount-point-fails-audit.md): A night with an unmounted disk failed every later audit
 - [end-time-loses-midnight-row](bugs/fixed/site/bug-end-time-loses-midnight-row.md): An inclusive end time lost the row at midnight
 - [ended-consent-keeps-monthly-totals](bugs/fixed/site/bug-ended-consent-keeps-monthly-totals.md): The cluster kept a plant's monthly totals after its consent ended
@@ -586,6 +589,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [fast-clock-loses-fetched-rows](bugs/fixed/site/bug-fast-clock-loses-fetched-rows.md): One fetch with a fast clock lost the rest of the month
 - [first-fetch-ignores-wait-seconds](bugs/fixed/site/bug-first-fetch-ignores-wait-seconds.md): A run waited for a whole first fetch beside a usable log
 - [first-run-uploads-cost-column](bugs/fixed/site/bug-first-run-uploads-cost-column.md): A site's first run uploaded a cost column
+- [first-stated-unit-relabels-stored-rows](bugs/fixed/site/bug-first-stated-unit-relabels-stored-rows.md): A source's first unit silently replaced the declared one
 - [flagged-site-keeps-acting](bugs/fixed/site/bug-flagged-site-keeps-acting.md): A site flagged for a step change kept acting with `meter_verified`
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [full-disk-blocks-withdrawal-after-recovery](bugs/fixed/site/bug-full-disk-blocks-withdrawal-after-recovery.md): After a recovery, no withdrawal reached a site with a full disk
@@ -625,7 +629,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [moved-local-output-hangs](bugs/fixed/site/bug-moved-local-output-hangs.md): A moved output directory that needed its archive hung
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
 - [night-ends-before-clearance-applies](bugs/fixed/site/bug-night-ends-before-clearance-applies.md): A night without a release ended before its clearances applied
+- [null-erases-stored-booleans](bugs/fixed/site/bug-null-erases-stored-booleans.md): A null erased stored booleans, and `#N/A` any reading
 - [offline-resume-is-lost](bugs/fixed/site/bug-offline-resume-is-lost.md): An offline `resume` was undone by the withdrawal before it
+- [offset-conversion-needs-approval](bugs/fixed/site/bug-offset-conversion-needs-approval.md): The mean of a unit conversion with an offset needed approval
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
 - [old-held-agent-misses-second-rollback](bugs/fixed/site/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (agent no longer supported)
@@ -641,6 +647,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [opc-ua-unit-relabels-history](bugs/fixed/site/bug-opc-ua-unit-relabels-history.md): A node's new unit was applied to its stored history
 - [opc-ua-value-without-source-time](bugs/fixed/site/bug-opc-ua-value-without-source-time.md): One value without a source timestamp stopped the fetch
 - [opposed-plant-not-listed](bugs/fixed/site/bug-opposed-plant-not-listed.md): A plant that was told to check its meters was not listed under Problems
+- [ordinary-task-needs-approval](bugs/fixed/site/bug-ordinary-task-needs-approval.md): A seasonal price at two steps needed approval
+- [other-unit-forms-relabel-stored-rows](bugs/fixed/site/bug-other-unit-forms-relabel-stored-rows.md): The merge recognized fewer forms of a unit than import
 - [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
 - [outdated-site-directory-runs-policy](bugs/fixed/site/bug-outdated-site-directory-runs-policy.md): A lost or restored site directory ran a withdrawn or vetoed policy
 - [pages-omit-holds-and-stalls](bugs/fixed/site/bug-pages-omit-holds-and-stalls.md): The pages omitted a plant's hold, and called a stalled round running
@@ -697,6 +705,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [running-agent-loses-directory](bugs/fixed/site/bug-running-agent-loses-directory.md): A running agent drops its hold and history with its directory
 - [running-control-misses-withdrawal](bugs/fixed/site/bug-running-control-misses-withdrawal.md): A running `control` kept a withdrawn policy whose file could not be removed
 - [savings-files-readable-by-all](bugs/fixed/site/bug-savings-files-readable-by-all.md): Savings reports and `sent-health.json` were readable for every local user
+- [server-time-zone-duplicates-rows](bugs/fixed/site/bug-server-time-zone-duplicates-rows.md): Another time zone at the server stored each row twice
 - [setpoint-in-force-ramps-past-limits](bugs/fixed/site/bug-setpoint-in-force-ramps-past-limits.md): `control` stayed active while the setpoint in force drifted past its limit
 - [shared-tag-test-reads-stale-problem](bugs/fixed/site/bug-shared-tag-test-reads-stale-problem.md): A consent test read an outdated heartbeat
 - [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
@@ -714,6 +723,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [task-change-restores-old-held-value](bugs/fixed/site/bug-task-change-restores-old-held-value.md): A task change restored an old held value
 - [task-extracts-single-rows](bugs/fixed/site/bug-task-extracts-single-rows.md): A task's expressions made a site upload exact rows
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
+- [text-column-refuses-numeric-columns](bugs/fixed/site/bug-text-column-refuses-numeric-columns.md): A column of text with decimal commas refused the columns of numbers beside it
 - [text-thousands-read-as-decimals](bugs/fixed/site/bug-text-thousands-read-as-decimals.md): A typed source's text with thousands separators was read 1,000 times too small
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
@@ -734,6 +744,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [whole-history-command-shrinks](bugs/fixed/site/bug-whole-history-command-shrinks.md): A command without placeholders replaced the history by a shorter one
 - [withdrawal-beside-root-mount-point](bugs/fixed/site/bug-withdrawal-beside-root-mount-point.md): A withdrawal beside an unmounted disk was undone by its return
 - [withdrawal-misses-dereferenced-copy](bugs/fixed/site/bug-withdrawal-misses-dereferenced-copy.md): `policy withdraw` leaves the policy in a copy of `local`'s output that followed links
+- [withdrawal-waits-for-paused-agent](bugs/fixed/site/bug-withdrawal-waits-for-paused-agent.md): `policy withdraw` waited for a paused agent
 - [write-error-removes-trial-policy](bugs/fixed/site/bug-write-error-removes-trial-policy.md): A write error removes a trial's policy
 - [wrong-meter-in-a-fleet-of-two](bugs/fixed/site/bug-wrong-meter-in-a-fleet-of-two.md): A wrong meter is not found in a fleet of two
 - [zeroed-history-block](bugs/fixed/site/bug-zeroed-history-block.md): Zeros in the history erased all later records (zeroed-history-block-erases-receipts)
@@ -750,6 +761,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [complete-monthly-export-loses-rows](bugs/fixed/import/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change
 - [config-without-logs](bugs/fixed/import/bug-config-without-logs.md): A config without `logs` gave an error about `data/recorded`
 - [consent-after-upgrade](bugs/fixed/import/bug-consent-after-upgrade.md): The first task after an upgrade could read any column (`upgrade-drops-column-consent`)
+- [corrected-counter-keeps-stored-contract](bugs/fixed/import/bug-corrected-counter-keeps-stored-contract.md): A corrected counter kept its stored `max_increase`
 - [corrected-log-keeps-stored-contract](bugs/fixed/import/bug-corrected-log-keeps-stored-contract.md): A corrected log lost rows to its stored contract
 - [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
 - [export-syntax-applies-to-fetched-rows](bugs/fixed/import/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports made the fetched rows unreadable

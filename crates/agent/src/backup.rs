@@ -2,8 +2,10 @@
 //!
 //! The archive holds all of the data directory, so that it also covers the state files of other commands.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
@@ -28,6 +30,8 @@ const CREDENTIALS_ENTRY: &str = "credentials";
 const DATA_ENTRY: &str = "data";
 /// Holds the other files that site.toml names, relative to its directory.
 const FILES_ENTRY: &str = "files";
+/// An entry's name is UTF-8, so any other byte of a path is stored as the private-use character at this offset.
+const ESCAPE_OFFSET: u32 = 0x10_FE00;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BackupHeader {
@@ -131,7 +135,19 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
 
 /// Returns `None` if `name` leaves the archive. `ZipFile::enclosed_name` would read `\` and `a:` as Windows does.
 fn parse_entry_name(name: &str) -> Option<PathBuf> {
-    Path::new(name).components().all(|component| matches!(component, Component::Normal(_))).then(|| name.into())
+    Path::new(name).components().all(|component| matches!(component, Component::Normal(_))).then(|| {
+        let decode_character = |character: char| match u8::try_from(u32::from(character).wrapping_sub(ESCAPE_OFFSET)) {
+            Ok(byte) if !byte.is_ascii() => vec![byte],
+            _ => character.to_string().into_bytes(),
+        };
+        OsString::from_vec(name.chars().flat_map(decode_character).collect()).into()
+    })
+}
+
+fn format_entry_name(path: &Path) -> String {
+    let escape_byte = |byte: &u8| char::from_u32(ESCAPE_OFFSET + u32::from(*byte)).expect("it is a character");
+    let chunks = path.as_os_str().as_encoded_bytes().utf8_chunks();
+    chunks.flat_map(|chunk| chunk.valid().chars().chain(chunk.invalid().iter().map(escape_byte))).collect()
 }
 
 /// Returns the config, and whether its credentials directory already holds credentials of `backup_site`.
@@ -220,7 +236,7 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
     }
     let mut read_saved = |name: &Path| {
         let mut contents = Vec::new();
-        archive.by_name(&name.to_string_lossy()).ok()?.read_to_end(&mut contents).ok().map(|_| contents)
+        archive.by_name(&format_entry_name(name)).ok()?.read_to_end(&mut contents).ok().map(|_| contents)
     };
     let is_continued =
         |path: &Path, prefix: &[u8]| anyhow::Ok(read_if_present(path)?.unwrap_or_default().starts_with(prefix));
@@ -314,7 +330,7 @@ impl ArchiveWriter {
                 }
                 result => result?,
             };
-            let entry_name = name.join(entry.path().strip_prefix(source)?);
+            let entry_name = format_entry_name(&name.join(entry.path().strip_prefix(source)?));
             // The import needs a directory in `logs` even if it is empty, and its mode may be all that protects the files.
             if entry.file_type().is_dir() && name.starts_with(FILES_ENTRY) {
                 let options = SimpleFileOptions::default().unix_permissions(entry.metadata()?.permissions().mode());

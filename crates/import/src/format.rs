@@ -56,6 +56,11 @@ impl LogFormat {
         tags.find(|(name, format)| format.unit.is_some() && crate::is_same_column_name(tag, name))?.1.unit
     }
 
+    /// Whether `cell` is one of the `missing_values` of all columns.
+    pub fn is_missing_value(&self, cell: &str) -> bool {
+        self.missing_values.iter().any(|marker| marker.matches_text(cell))
+    }
+
     pub(crate) fn has_tag(&self, task_column: &str) -> bool {
         self.list_column_tags(task_column).iter().any(|(_, column)| column.tag.is_some())
     }

@@ -7,6 +7,7 @@
 //! from. `rows` applies the same stages to a live feed.
 
 mod align;
+mod cell_contents;
 mod column_names;
 mod constants;
 mod constraint_formulas;
@@ -38,6 +39,7 @@ mod write;
 
 use pessimist_task::*;
 
+pub use cell_contents::{is_other_unit, list_legend_units, split_cell_unit};
 pub use column_names::{is_same_column_name, is_unit_column_name, split_column_unit};
 pub use day_changes::hide_day_changes;
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};

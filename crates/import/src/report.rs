@@ -38,6 +38,9 @@ pub struct ImportReport {
     /// For each column and each value of its proposed `rests_at`, the timestamp at which its last long run there starts.
     #[serde(skip)]
     pub(crate) rest_timestamps: BTreeMap<String, Vec<Option<i64>>>,
+    /// For each counter, a few timestamps with their readings. If those change, its contract has an outdated scale.
+    #[serde(skip)]
+    pub(crate) counter_readings: BTreeMap<String, Vec<(i64, f64)>>,
     pub warnings: Vec<Warning>,
     /// Empty if the import succeeded.
     pub errors: Vec<ImportError>,

@@ -75,8 +75,7 @@ pub(crate) struct Settings {
     /// The site's `[signals]`, completed by the task's.
     pub declared_signals: Signals,
     pub stored_signals: Signals,
-    /// [`crate::ImportReport::rest_timestamps`] of the import that stored them.
-    pub stored_rest_timestamps: std::collections::BTreeMap<String, Vec<Option<i64>>>,
+    pub stored_evidence: crate::contracts::ContractEvidence,
     /// For each field, how many earlier steps it depends on.
     pub history_step_counts: Vec<usize>,
 }
@@ -195,11 +194,11 @@ impl Settings {
         let list_tags = |name: &String| format.list_column_tags(name).into_iter().map(|(tag, _)| tag).collect();
         let declared_signals = plant.signals.with_fallback(&task.signals);
         errors.check_result(crate::contracts::validate_signals(&declared_signals, task, &schema));
-        let (stored_signals, stored_rest_timestamps) = plant.load_signals(task);
+        let (stored_signals, stored_evidence) = plant.load_signals(task);
         let mut settings = Self {
             declared_signals,
             stored_signals,
-            stored_rest_timestamps,
+            stored_evidence,
             history_step_counts: Vec::new(),
             task: task.clone(),
             format: format.clone(),

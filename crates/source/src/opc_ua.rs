@@ -66,7 +66,11 @@ impl HistoryNode {
     /// for which a substituted value counts.
     fn format_value(&self, data: &DataValue) -> String {
         let status = data.status();
-        let number = match data.value.as_ref().filter(|_| status.is_good() && status != StatusCode::GoodNoData) {
+        if [StatusCode::GoodNoData, StatusCode::BadNoData].contains(&status) {
+            // Unlike another status, it replaces no stored reading.
+            return "No Data".into();
+        }
+        let number = match data.value.as_ref().filter(|_| status.is_good()) {
             Some(Variant::Boolean(value)) => Some(u8::from(*value).to_string()),
             Some(Variant::Float(value)) => Some(value.to_string()),
             Some(Variant::String(text)) => Some(text.as_ref().into()),

@@ -12,6 +12,7 @@ mod store;
 pub(crate) use counters::settle_rewards;
 pub(crate) use monitor::{Frozen, Monitor, SignalState, Verdict, is_switched_off};
 pub(crate) use proposal::{propose_amount_interval, propose_contracts, propose_grid_offset};
+pub(crate) use store::ContractEvidence;
 
 use crate::derive::ExpressionEvaluator;
 use crate::resample::Grid;

@@ -21,6 +21,16 @@ struct StoredProposals {
     /// [`ImportReport::rest_timestamps`], by the task's hash.
     #[serde(default)]
     rest_timestamps: BTreeMap<String, BTreeMap<String, Vec<Option<i64>>>>,
+    /// [`ImportReport::counter_readings`], by the task's hash.
+    #[serde(default)]
+    counter_readings: BTreeMap<String, BTreeMap<String, Vec<(i64, f64)>>>,
+}
+
+/// The rows from which the stored contracts of a task were proposed.
+#[derive(Clone, Default)]
+pub(crate) struct ContractEvidence {
+    pub rest_timestamps: BTreeMap<String, Vec<Option<i64>>>,
+    pub counter_readings: BTreeMap<String, Vec<(i64, f64)>>,
 }
 
 impl PlantConfig {
@@ -33,13 +43,16 @@ impl PlantConfig {
         stored.unwrap_or(StoredProposals { settings, ..StoredProposals::default() })
     }
 
-    /// Returns the stored contracts of `task`, and their [`ImportReport::rest_timestamps`].
-    pub(crate) fn load_signals(&self, task: &Task) -> (Signals, BTreeMap<String, Vec<Option<i64>>>) {
+    pub(crate) fn load_signals(&self, task: &Task) -> (Signals, ContractEvidence) {
         if self.signals_path.is_none() {
             return Default::default();
         }
         let (mut stored, hash) = (self.load_proposals(), task.compute_hash());
-        (stored.tasks.remove(&hash).unwrap_or_default(), stored.rest_timestamps.remove(&hash).unwrap_or_default())
+        let evidence = ContractEvidence {
+            rest_timestamps: stored.rest_timestamps.remove(&hash).unwrap_or_default(),
+            counter_readings: stored.counter_readings.remove(&hash).unwrap_or_default(),
+        };
+        (stored.tasks.remove(&hash).unwrap_or_default(), evidence)
     }
 
     /// Adds the proposal of `report` to the file at `signals_path`. A sensor that has shown no limit yet stays open.
@@ -50,14 +63,10 @@ impl PlantConfig {
         for contract in proposal.columns.values_mut().filter(|contract| contract.max_constant_seconds.is_none()) {
             (contract.kind, contract.rests_at) = (None, None);
         }
-        let earlier_timestamps = stored.rest_timestamps.insert(task.compute_hash(), report.rest_timestamps.clone());
-        match stored.tasks.insert(task.compute_hash(), proposal.clone()) {
-            Some(earlier)
-                if earlier == proposal && earlier_timestamps.unwrap_or_default() == report.rest_timestamps =>
-            {
-                Ok(())
-            }
-            _ => write_versioned(path, FORMAT_VERSION, &stored),
-        }
+        let earlier = serde_json::json!(stored);
+        stored.rest_timestamps.insert(task.compute_hash(), report.rest_timestamps.clone());
+        stored.counter_readings.insert(task.compute_hash(), report.counter_readings.clone());
+        stored.tasks.insert(task.compute_hash(), proposal);
+        if serde_json::json!(stored) == earlier { Ok(()) } else { write_versioned(path, FORMAT_VERSION, &stored) }
     }
 }

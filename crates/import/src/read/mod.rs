@@ -35,7 +35,7 @@ pub(crate) mod tag_spellings;
 pub(crate) mod text;
 pub(crate) mod time_spelling;
 pub(crate) mod timestamp;
-mod unit_columns;
+pub(crate) mod unit_columns;
 pub(crate) mod unit_rows;
 mod workbook;
 mod year_order;

@@ -17,7 +17,7 @@ const MAX_DISTINCT_COUNT: usize = 256;
 const ATTRIBUTE_KEYS: [&str; 5] = ["attributes", "meta", "metadata", "properties", "new_state"];
 
 /// Returns the outermost unit in a JSON object such as `{"unit_of_measurement": "°F"}`. An escaped degree sign is left out.
-fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
+pub(crate) fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let keys = UNIT_COLUMN_NAMES.join("|");
         Regex::new(&format!(r#"(?i)"(?:{keys})(?:_?of_?measure(?:ment)?)?"\s*:\s*"(?:\\u00b0)?([^"]+)""#))

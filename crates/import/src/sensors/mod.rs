@@ -55,6 +55,10 @@ pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Ve
             (contract.kind, contract.max_constant_seconds, contract.rests_at) = (None, None, None);
         }
     }
+    if sensors.iter().any(|sensor| is_counter_rescaled(rows, &fields[sensor.0], settings)) {
+        // The `rests_when` of one counter has a threshold for another.
+        rows.proposal.columns.retain(|_, contract| contract.max_increase.is_none());
+    }
     let mut contracts = propose_contracts(rows, &sensors, settings);
     // A stored contract applies as a whole, so that a later fault cannot add an idle value to it.
     contracts.retain(|(name, _)| rows.proposal.get_contract(name).kind.is_none());
@@ -64,7 +68,31 @@ pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Ve
         Some((fields[index].name.clone(), list_rest_timestamps(rows, &fields[index], statistics)?))
     };
     rows.report.rest_timestamps = sensors.iter().filter_map(find_entry).collect();
+    let counters = sensors.iter().map(|sensor| &fields[sensor.0]);
+    let counters = counters.filter(|field| rows.proposal.get_contract(&field.name).max_increase.is_some());
+    rows.report.counter_readings = counters.map(|field| (field.name.clone(), sample_readings(rows, field))).collect();
     columns
+}
+
+/// Returns the timestamp and the value of a reading of `field` after each quarter of the log.
+fn sample_readings(rows: &AlignedRows, field: &Field) -> Vec<(i64, f64)> {
+    let row_count = rows.table.count_rows();
+    let get_reading = |row| (rows.table.timestamps[row], rows.table.get_value(row, field.slot));
+    let find_reading =
+        |quarter| (quarter * row_count / 4..row_count).map(get_reading).find(|(_, value)| value.is_normal());
+    (1..4).filter_map(find_reading).collect()
+}
+
+/// Returns whether the log has a row at the time of a stored reading of the counter `field`, and all such rows differ by
+/// over a tenth. Only a correction of the whole column does that.
+fn is_counter_rescaled(rows: &AlignedRows, field: &Field, settings: &Settings) -> bool {
+    let find_change = |&(time, stored): &(i64, f64)| {
+        let values = (0..rows.table.count_rows()).filter(|&row| rows.table.timestamps[row] == time);
+        let values = values.map(|row| rows.table.get_value(row, field.slot)).filter(|value| value.is_finite());
+        values.map(|value| (value / stored - 1.0).abs()).reduce(f64::min)
+    };
+    let readings = settings.stored_evidence.counter_readings.get(&field.name).into_iter().flatten();
+    readings.filter_map(find_change).reduce(f64::min).is_some_and(|change| change > 0.1)
 }
 
 /// Returns for each value of the proposed `rests_at` of `field` the timestamp at which its last long run there starts.
@@ -88,7 +116,7 @@ fn is_rest_revised(rows: &AlignedRows, field: &Field, statistics: &Statistics, s
         let is_stored_row = |row: usize| Some(rows.table.timestamps[row]) == stored;
         current.is_none() && (0..rows.table.count_rows()).any(|row| is_stored_row(row) && has_other_reading(row))
     };
-    let stored_timestamps = settings.stored_rest_timestamps.get(&field.name).into_iter().flatten();
+    let stored_timestamps = settings.stored_evidence.rest_timestamps.get(&field.name).into_iter().flatten();
     stored_timestamps.zip(list_rest_timestamps(rows, field, statistics).unwrap_or_default()).any(is_revised)
 }
 

@@ -112,3 +112,28 @@ fn rescaled_column_that_also_rests_at_zero_gets_a_new_contract() {
         assert!(rests_at.contains(&0.0) && rests_at.contains(&(500.0 * factor)), "{rests_at:?}");
     }
 }
+
+#[test]
+fn rescaled_counter_gets_a_new_contract_but_later_rows_relax_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let plant = PlantConfig { signals_path: Some(directory.path().join("signals.json")), ..Default::default() };
+    let text = format!(
+        "{TASK}\ninputs = [{{ name = 'meter', min = 0, max = 1e9 }}]\nreward.expression = 'meter - next(meter)'"
+    );
+    let task = Task::parse_toml(&text).unwrap();
+    let count_transitions = |step_count: usize, get_factor: &dyn Fn(usize) -> usize| {
+        let mut count = 0;
+        let format_line = |step: usize| {
+            count += get_factor(step) * (1 + step % 5);
+            format!("{},{},{},{},{count}\n", 3600 * step, 100 + step * 37 % 101, step * 7 % 31, 60 + step % 11)
+        };
+        let lines: String = (0..step_count).map(format_line).collect();
+        let (_directory, paths) = write_files(&[format!("timestamp,flow,outdoor,setpoint,meter\n{lines}")]);
+        let report = import_log(&task, &paths, &plant).unwrap().1;
+        plant.store_signals(&task, &report).unwrap();
+        report.transition_count
+    };
+    assert_eq!(count_transitions(900, &|_| 1), 899);
+    assert!(count_transitions(3000, &|step| if step < 900 { 1 } else { 1000 }) < 900);
+    assert_eq!(count_transitions(3000, &|_| 10_000), 2999);
+}

@@ -152,22 +152,27 @@ impl PolicyStore {
 
     /// Applies `command` at the plant. A hold or a withdrawal applies until the next boot even after an error.
     pub fn apply_command(&self, command: PolicyCommand) -> Result<()> {
-        let lock = self.lock_directory();
-        let mut state = self.states.read_state();
-        let SiteHold { is_held, withdrawn_at_ms, .. } = state.hold.hold;
-        let (is_held, withdrawn_at_ms) = match command {
-            PolicyCommand::Hold => (true, withdrawn_at_ms),
-            PolicyCommand::Withdraw => (true, withdrawn_at_ms.or(Some(read_unix_time_ms()))),
-            PolicyCommand::Approve(_) => (is_held || state.is_missing, None),
-            PolicyCommand::Resume => (false, None),
+        let prepare_hold = || {
+            let state = self.states.read_state();
+            let SiteHold { is_held, withdrawn_at_ms, .. } = state.hold.hold;
+            let (is_held, withdrawn_at_ms) = match command {
+                PolicyCommand::Hold => (true, withdrawn_at_ms),
+                PolicyCommand::Withdraw => (true, withdrawn_at_ms.or(Some(read_unix_time_ms()))),
+                PolicyCommand::Approve(_) => (is_held || state.is_missing, None),
+                PolicyCommand::Resume => (false, None),
+            };
+            (state.hold.create_successor(is_held, withdrawn_at_ms), state)
         };
-        let hold = state.hold.create_successor(is_held, withdrawn_at_ms);
+        if command == PolicyCommand::Withdraw {
+            // A paused agent may hold the lock. Any error recurs below.
+            self.states.publish_hold(&prepare_hold().0).ok();
+            self.states.end_other_leases();
+        }
+        let lock = self.lock_directory();
+        let (hold, mut state) = prepare_hold();
         if let PolicyCommand::Hold | PolicyCommand::Withdraw = command {
             let result = self.states.publish_hold(&hold);
             result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
-            if command == PolicyCommand::Withdraw {
-                self.states.end_other_leases();
-            }
             let _lock = lock?;
             state.hold = hold;
             // A directory with a policy is no empty mount point, and `hold` is the only command that keeps that policy.

@@ -3,11 +3,26 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_import::{LogFormat, is_known_unit, is_same_unit, is_unit_column_name};
+use pessimist_import::{LogFormat, is_known_unit, is_other_unit, is_same_unit, is_unit_column_name, split_cell_unit};
 
 use super::columns::{Column, decode_cell};
 use super::table::{is_number, is_zero, trim_cell};
 use super::{Cells, MergeRules, is_null};
+
+/// Returns the number or the boolean that import reads in `cell`, without its unit.
+fn find_reading(cell: &[u8]) -> Option<String> {
+    let text = decode_cell(cell);
+    if is_number(cell) { Some(text) } else { split_cell_unit(&text).0.map(String::from) }
+}
+
+pub(super) fn is_reading(cell: &[u8]) -> bool {
+    is_number(cell) || find_reading(cell).is_some()
+}
+
+/// Returns the known unit in `cell`. The quotes of a JSON object are doubled in CSV.
+fn find_cell_unit(cell: &[u8]) -> Option<String> {
+    split_cell_unit(&decode_cell(cell).replace("\"\"", "\"")).1.map(String::from)
+}
 
 pub(super) struct CellMerger<'a> {
     columns: &'a [Column<'a>],
@@ -47,10 +62,22 @@ impl<'a> CellMerger<'a> {
     /// unchanged reading. A restored number keeps a bad quality flag. A converted column takes nothing from `stored`.
     pub fn complete_cells<'b>(&mut self, mut cells: Cells<'b>, stored: &Cells<'b>) -> Cells<'b> {
         let is_equal = |column: usize| trim_cell(cells[column]) == trim_cell(stored[column]);
-        let is_restored = |column: usize| is_null(cells[column]) && is_number(stored[column]);
+        let is_absent =
+            |cell| is_null(cell) || self.format.is_some_and(|format| format.is_missing_value(&decode_cell(cell)));
+        // In a column of units, `F` is no boolean.
+        let has_reading = |column, cell| is_number(cell) || !self.unit_columns.contains(&column) && is_reading(cell);
+        let is_restored =
+            |column: usize| !is_equal(column) && is_absent(cells[column]) && has_reading(column, stored[column]);
         let readings = || self.reading_columns.iter().copied();
-        let has_same_numbers = readings().all(|column| !is_number(cells[column]) || is_equal(column));
-        let has_nonzero_number = readings().any(|column| is_number(cells[column]) && !is_zero(cells[column]));
+        let is_changed = |column: usize| {
+            !is_equal(column)
+                && has_reading(column, cells[column])
+                && find_reading(cells[column]) != find_reading(stored[column])
+        };
+        let has_same_numbers = !readings().any(is_changed);
+        let is_nonzero = |column: usize| {
+            find_reading(cells[column]).is_some_and(|text| is_number(text.as_bytes()) && !is_zero(text.as_bytes()))
+        };
         let has_restored_number = readings().any(is_restored);
         let is_converted = self.columns.iter().any(|column| column.is_converted);
         let mut kept_columns = Vec::from_iter((0..self.columns.len()).filter(|&column| {
@@ -58,7 +85,13 @@ impl<'a> CellMerger<'a> {
             let is_outdated = self.columns[column].is_converted || is_converted && self.unit_columns.contains(&column);
             !is_outdated && (column >= self.received_count || is_restored(column))
         }));
-        for &column in self.unit_columns.iter().filter(|&&column| column < self.received_count && !is_equal(column)) {
+        // Import also reads a unit in any other text beside a value, and after a number.
+        let states_units = |&column: &usize| {
+            let find_unit = |row: &Cells| find_cell_unit(Some(row[column]).filter(|cell| !is_number(cell))?);
+            self.unit_columns.contains(&column)
+                || find_unit(stored).is_some_and(|old| find_unit(&cells).is_some_and(|new| is_other_unit(&old, &new)))
+        };
+        for column in (0..self.received_count).filter(|&column| !is_equal(column)).filter(states_units) {
             let units = [stored[column], cells[column]].map(trim_cell);
             if units.into_iter().any(is_number) {
                 // A column such as `active_units` has readings.
@@ -71,7 +104,7 @@ impl<'a> CellMerger<'a> {
             // Import has read a stored reading without a unit in the one that site.toml declares.
             let find_declared_unit = |cell: &&[u8]| self.format?.find_declared_unit(&decode_cell(cell));
             let mut labels = stored.iter().filter(|cell| !is_null(cell));
-            let (stored_unit, new) = (decode_cell(units[0]), decode_cell(units[1]));
+            let [stored_unit, new] = units.map(|cell| find_cell_unit(cell).unwrap_or_else(|| decode_cell(cell)));
             let old = match is_null(units[0]) {
                 true => labels.find_map(find_declared_unit).filter(|old| !is_same_unit(old, &new)),
                 false => Some(stored_unit),
@@ -82,7 +115,7 @@ impl<'a> CellMerger<'a> {
             } else if is_known_unit(&old) && !is_same_unit(&old, &new) {
                 kept_columns.extend((has_same_numbers && self.corrects_units.is_none()).then_some(column));
                 self.change_counts.entry([old, new]).or_default()[usize::from(has_same_numbers)] +=
-                    usize::from(has_nonzero_number);
+                    usize::from(readings().any(is_nonzero));
             }
         }
         if let Some(format) = self.format.filter(|_| has_restored_number) {

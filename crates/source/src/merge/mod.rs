@@ -9,6 +9,7 @@ mod change_tests;
 mod columns;
 mod key;
 mod offsets;
+mod other_syntax;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,16 +22,17 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
-use cells::CellMerger;
+use cells::{CellMerger, is_reading};
 use columns::{JoinedColumns, decode_cell, join_columns};
 use key::{extract_key, select_key_columns};
 pub(crate) use offsets::adopt_offsets;
+use other_syntax::{find_changed_legend_units, list_unrepeated_rows};
 use pessimist_files::read_if_present;
 use pessimist_import::{LogFormat, is_same_column_name};
 use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
 
-/// How exporters print a value that the source does not have.
-const NULL_CELLS: [&str; 7] = ["", "null", "none", "nan", "na", "n/a", "\\n"];
+/// The letters with which exporters print a value that the source does not have, as in `#N/A`, `(null)` or `-`.
+const NULL_WORDS: [&str; 10] = ["", "null", "none", "nil", "nan", "nat", "na", "nodata", "missing", "undefined"];
 /// Import's default for `format.value_column`.
 const VALUE_COLUMN: &str = "value";
 
@@ -103,7 +105,9 @@ fn format_unit_question([old, new]: [String; 2], alternative: &str) -> String {
 }
 
 fn is_null(cell: &[u8]) -> bool {
-    NULL_CELLS.iter().any(|null| list_characters(cell).map(|byte| byte.to_ascii_lowercase()).eq(null.bytes()))
+    let is_punctuation = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric() && *byte != b'%';
+    let word = || list_characters(cell).filter(|byte| !is_punctuation(byte)).map(|byte| byte.to_ascii_lowercase());
+    NULL_WORDS.iter().any(|null| word().eq(null.bytes())) || list_characters(cell).eq(*b"\\N")
 }
 
 /// Returns `text` without its last line, if that is only the start of a stored row. Also returns that line if it has all
@@ -152,27 +156,40 @@ fn merge_tables<'a>(
     let list_kept_rows = |matches: &[Option<usize>]| {
         Vec::from_iter(stored_rows.iter().zip(matches).filter(|(_, index)| index.is_none()).map(|(row, _)| *row))
     };
-    if count_new_rows(&matches) == 0 {
+    let separate_tables = |kept_rows: Vec<&'a [u8]>| {
+        let new_row_count = received_rows.len().saturating_sub(stored_rows.len()) as u64;
+        let earlier_text = match kept_rows.len() {
+            0 => None,
+            count if count == stored_rows.len() => Some(stored_text.into()),
+            _ => Some([&stored.lines[..stored.row_indexes[0]], &kept_rows].concat().concat()),
+        };
+        Merge { earlier_text, ..Merge::new(received_text, new_row_count, kept_rows) }
+    };
+    // A column has one unit, so no file can hold the readings of both.
+    let ask_about_units = |units| {
+        let unit_question = Some(format_unit_question(units, "make the source convert its earlier readings"));
+        Merge { unit_question, ..Merge::new(stored_text, 0, stored_rows.clone()) }
+    };
+    let legend_units = find_changed_legend_units(stored, &received);
+    if let Some(units) = legend_units.clone() {
+        // Converted readings differ from the stored ones.
+        if matches.iter().flatten().count() <= stored_rows.len().min(received_rows.len()) / 2 {
+            return separate_tables(list_unrepeated_rows(stored, &received));
+        } else if rules.corrects_units != Some(true) {
+            return ask_about_units(units);
+        }
+    } else if count_new_rows(&matches) == 0 {
         return Merge::new(stored_text, 0, list_kept_rows(&matches));
     } else if matches.iter().all(Option::is_some) {
         return Merge::new(received_text, count_new_rows(&matches), Vec::new());
     }
-    let separate_tables = || {
-        let new_row_count = received_rows.len().saturating_sub(stored_rows.len()) as u64;
-        Merge {
-            earlier_text: Some(stored_text.into()),
-            ..Merge::new(received_text, new_row_count, stored_rows.clone())
-        }
-    };
     let Some(JoinedColumns { columns, received_count, relabelled_units }) =
         join_columns(stored, &received, rules.format)
     else {
-        return separate_tables();
+        return separate_tables(list_unrepeated_rows(stored, &received));
     };
     if let Some(units) = relabelled_units.clone().filter(|_| rules.corrects_units != Some(true)) {
-        // A column has one unit, so no file can hold the readings of both.
-        let unit_question = Some(format_unit_question(units, "make the source convert its earlier readings"));
-        return Merge { unit_question, ..Merge::new(stored_text, 0, stored_rows) };
+        return ask_about_units(units);
     }
 
     // Both give a row in `columns`.
@@ -207,7 +224,7 @@ fn merge_tables<'a>(
                 && (0..received_count).any(|column| !shared_columns.contains(&column) && has_numbers(1, column))
         };
         if lacks_label || stored_key.len() > 1 && replaces_values() {
-            return separate_tables();
+            return separate_tables(stored_rows.clone());
         }
     }
     let key_columns = select_key_columns(list_rows, &shared_columns);
@@ -245,7 +262,7 @@ fn merge_tables<'a>(
             let received_cells = split_received(received_rows[index]);
             let cells = cell_merger.complete_cells(received_cells.clone(), &stored_cells);
             let lacks_reading =
-                converted_columns.iter().any(|&column| is_null(cells[column]) && is_number(stored_cells[column]));
+                converted_columns.iter().any(|&column| is_null(cells[column]) && is_reading(stored_cells[column]));
             if lacks_reading {
                 // A converted or corrected number would conflict with its stored copy.
                 let mut earlier_cells = Vec::from_iter(split_cells(row, delimiter));
@@ -288,7 +305,7 @@ fn merge_tables<'a>(
     text.extend(received.lines[first_line + received_rows.len()..].concat());
     let earlier_text =
         (!earlier_rows.is_empty()).then(|| [stored.lines[..stored.row_indexes[0]].concat(), earlier_rows].concat());
-    let units = cell_merger.find_relabelled_units().or(relabelled_units);
+    let units = cell_merger.find_relabelled_units().or(relabelled_units).or(legend_units);
     let has_corrected_unit = units.is_some() && rules.corrects_units == Some(true);
     let unit_question =
         units.filter(|_| !has_corrected_unit).map(|units| format_unit_question(units, "set it to false"));

@@ -121,3 +121,61 @@ fn value_that_the_response_lacks_is_good_only_if_both_flags_are() {
         assert_eq!(String::from_utf8_lossy(&merge_rows(stored.as_bytes(), received.as_bytes(), rules).text), expected);
     }
 }
+
+#[test]
+fn unchanged_reading_keeps_its_unit_in_each_form_that_import_reads() {
+    for (header, row) in [
+        ("time,tag,value,unit", "@,a,VALUE,[UNIT]"),
+        ("time,tag,value,symbol", "@,a,VALUE,UNIT"),
+        ("time,tag,value,description", "@,a,VALUE,Flow (UNIT)"),
+        ("time,tag,value,attributes", r#"@,a,VALUE,"{""unit"": ""UNIT""}""#),
+        ("time,tag,value", "@,a,VALUE UNIT"),
+    ] {
+        let rows = [("1.5", "l/s"), ("2.5", "l/s"), ("1.5", "m3/h"), ("2.5", "m3/h"), ("5.4", "m3/h"), ("9.0", "m3/h")];
+        let rows = rows.map(|(value, unit)| row.replace("VALUE", value).replace("UNIT", unit));
+        let rows = rows.each_ref().map(String::as_str);
+        let [stored, relabelled, converted] = [&rows[..2], &rows[2..4], &rows[4..]];
+        check_merge(header, [stored, relabelled, stored], None, true);
+        check_merge(header, [stored, relabelled, relabelled], Some(true), false);
+        check_merge(header, [stored, converted, converted], None, false);
+    }
+}
+
+#[test]
+fn unit_in_a_legend_is_a_headers() {
+    let format_text = |unit, rows: &[&str]| format_table(&format!("flow: {unit}\ntime,flow,level"), rows);
+    let stored = format_text("l/s", &["@,1.5,7", "@,2.5,8"]);
+    let relabelled = format_text("m3/h", &["@,1.5,7", "@,2.5,8", "@,9.5,9"]);
+    assert_eq!(merge_texts(&stored, &relabelled, None), (stored.clone(), String::new(), true));
+    assert_eq!(merge_texts(&stored, &relabelled, Some(true)), (relabelled, String::new(), false));
+    let converted = format_text("m3/h", &["@,,7", "@,9.0,8", "@,9.5,9"]);
+    assert_eq!(merge_texts(&stored, &converted, None), (converted, format_text("l/s", &["@,1.5,7"]), false));
+}
+
+#[test]
+fn no_spelling_of_an_absent_value_replaces_a_reading() {
+    let format = toml::from_str("missing_values = [-9999]").unwrap();
+    let merge_cell = |stored_cell: &str, received_cell: &str| {
+        let [stored, received] =
+            [stored_cell, received_cell].map(|cell| format_table("time,a,b", &[&format!("@,{cell},1"), "@,2,3"]));
+        let rules = MergeRules { format: Some(&format), ..MergeRules::default() };
+        *merge_rows(stored.as_bytes(), received.as_bytes(), rules).text == *stored.as_bytes()
+    };
+    for reading in ["1.5", "true", "f", "ON", "51.2%", "1'500", "3 kW", "5 (substituted)"] {
+        for null in ["", "#N/A", "-", "(null)", "<NA>", "No Data", "\\N", "-9999"] {
+            assert!(merge_cell(reading, null), "{null} replaces {reading}");
+        }
+        assert!(!merge_cell(reading, "Bad") && !merge_cell(reading, "0"), "{reading} gets no correction");
+    }
+    assert!(!merge_cell("alarm", ""));
+}
+
+#[test]
+fn table_in_another_syntax_keeps_only_the_rows_that_the_response_lacks() {
+    let stored = format_table("time,a,b", &["@,1.5,7", "@,2.5,8", "@,3.5,9"]);
+    for header in ["time;b;a", "Export;of;today\ntime;b;a", "time;b;a\ns;m;kW"] {
+        let received = format_table(header, &["@;7;", "@;8;2,5", "@;9;4,5", "@;6;5,5"]);
+        let earlier_text = format_table("time,a,b", &["@,1.5,7"]);
+        assert_eq!(merge_texts(&stored, &received, None), (received, earlier_text, false));
+    }
+}

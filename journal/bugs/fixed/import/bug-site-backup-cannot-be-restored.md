@@ -13,4 +13,5 @@ backup if the earlier archive has a file at or under it.
 
 **Tests.** `test_backup_with_unusual_paths_is_restored` and `test_backup_keeps_logs_whose_link_has_lost_its_target`.
 
-**Limit.** The archive holds names as UTF-8. Another byte is restored as U+FFFD, and two names that differ only there fail the backup with "Duplicate filename".
+**Names that are not UTF-8** were restored with U+FFFD, and two that differed only there failed the backup. Each such byte is now stored as a private-use character.
+The test is `test_names_that_differ_only_in_a_latin_1_letter_are_restored`.

@@ -11,4 +11,5 @@ unconfirmed withdrawal had the same race. A hold or a withdrawal is stricter, an
 
 **Fix.** The command is repeated if the hold that it reads does not reflect it. The second attempt has the next sequence number.
 
-**Test.** None forces this order: both steps are in one call, with no I/O between them that a test can delay.
+**Test.** Since [a later fix](bug-offline-resume-is-lost.md), the confirmation of an earlier hold no longer replaces a command. `last_offline_command_wins_although_the_ledger_has_stored_an_earlier_one`
+forces this order: a hold, a `resume`, the hold's confirmation, and then the read.

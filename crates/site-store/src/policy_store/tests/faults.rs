@@ -249,3 +249,19 @@ fn held_policy_stops_when_the_plant_retracts_its_meters_verification() {
         }
     }
 }
+
+#[test]
+fn withdrawal_applies_while_a_paused_agent_holds_the_lock() {
+    let site = TestSite::new();
+    site.store_release(1);
+    let (lock, start) = (site.store.lock_directory().unwrap(), std::time::Instant::now());
+    let command_store = site.open_store();
+    let command = std::thread::spawn(move || command_store.apply_command(Withdraw));
+    while site.find_problem().is_empty() {
+        assert!(start.elapsed().as_secs() < 60, "the policy still acts");
+        std::thread::yield_now();
+    }
+    drop(lock);
+    command.join().unwrap().unwrap();
+    assert_eq!(site.read_installed_release(), None);
+}

@@ -1,0 +1,76 @@
+//! Compares two tables whose delimiters, encodings or lines above the rows differ.
+
+use std::collections::HashMap;
+
+use pessimist_import::{is_other_unit, list_legend_units};
+
+use super::cells::is_reading;
+use super::columns::decode_cell;
+use super::key::{extract_key, select_key_columns};
+use super::table::{Table, split_cells};
+use super::{Cells, is_null};
+
+fn decode_cells(table: &Table, line: &[u8]) -> Vec<String> {
+    split_cells(line, table.delimiter).map(decode_cell).collect()
+}
+
+/// Returns the stored and the received unit of a column, if the legends give it different ones.
+pub(super) fn find_changed_legend_units(stored: &Table, received: &Table) -> Option<[String; 2]> {
+    let names = Vec::from_iter(stored.list_header_lines().flat_map(|line| decode_cells(stored, line)));
+    let [old_units, new_units] = [stored, received].map(|table| {
+        let indexes =
+            (0..table.row_indexes.first().copied().unwrap_or(0)).filter(|index| !table.header_indexes.contains(index));
+        list_legend_units(&Vec::from_iter(indexes.map(|index| decode_cell(table.lines[index]))), &names)
+    });
+    old_units
+        .into_iter()
+        .zip(new_units)
+        .filter_map(|(old, new)| Some([old?, new?]))
+        .find(|[old, new]| is_other_unit(old, new))
+}
+
+/// Returns for each stored column the received one with its name.
+fn pair_columns(stored: &Table, received: &Table) -> Option<Vec<usize>> {
+    let (stored_columns, received_columns) = (stored.list_columns()?, received.list_columns()?);
+    let list_names =
+        |cells: &Cells| Vec::from_iter(cells.iter().map(|cell| decode_cell(cell)).filter(|name| !name.is_empty()));
+    let received_names = Vec::from_iter(received_columns.iter().map(list_names));
+    let find_column = |cells: &Cells| {
+        let names = list_names(cells);
+        // Either header may have a further row, such as a title or the units.
+        let is_match = |others: &Vec<String>| {
+            let [shorter, longer] = if names.len() < others.len() { [&names, others] } else { [others, &names] };
+            !shorter.is_empty() && shorter.iter().all(|name| longer.contains(name))
+        };
+        let mut indexes = (0..received_names.len()).filter(|&index| is_match(&received_names[index]));
+        indexes.next().filter(|_| indexes.next().is_none())
+    };
+    stored_columns.iter().map(find_column).collect()
+}
+
+/// Returns the stored rows that no received row replaces. A copy of any other would conflict with its next correction.
+pub(super) fn list_unrepeated_rows<'a>(stored: &Table<'a>, received: &Table) -> Vec<&'a [u8]> {
+    let Some(received_columns) = pair_columns(stored, received) else { return stored.list_rows().collect() };
+    let columns = Vec::from_iter(0..received_columns.len());
+    let texts = [(stored, &columns), (received, &received_columns)].map(|(table, columns)| {
+        let select_cells = |row| {
+            let cells = decode_cells(table, row);
+            Vec::from_iter(
+                columns.iter().map(|&column| cells.get(column).map(|cell| cell.replace(',', ".")).unwrap_or_default()),
+            )
+        };
+        Vec::from_iter(table.list_rows().map(select_cells))
+    });
+    let list_rows = |side: usize| texts[side].iter().map(|row| Cells::from_iter(row.iter().map(String::as_bytes)));
+    let key_columns = select_key_columns(list_rows, &columns);
+    let mut received_rows = HashMap::<_, Vec<_>>::new();
+    list_rows(1).rev().for_each(|row| received_rows.entry(extract_key(&row, &key_columns)).or_default().push(row));
+    let mut kept_rows = Vec::new();
+    for (row, cells) in stored.list_rows().zip(list_rows(0)) {
+        let successor = received_rows.get_mut(&extract_key(&cells, &key_columns)).and_then(Vec::pop);
+        let lacks_reading =
+            |successor: Cells| cells.iter().zip(successor).any(|(old, new)| is_null(new) && is_reading(old));
+        kept_rows.extend(successor.is_none_or(lacks_reading).then_some(row));
+    }
+    kept_rows
+}
