@@ -47,6 +47,10 @@ def test_site_without_consent_and_without_a_policy_deletes_its_monthly_totals(de
     assert "2026-01" in list_totals()
     deployment.start_agent("north")
     wait_until(lambda: list_totals() == "[]", "the deletion of the totals")
+    # A copy of the request arrives late.
+    assert deployment.call_as_site("north", "PUT", "/v1/sites/north/savings", quantities).status == 204
+    deployment.complete_run(1)
+    wait_until(lambda: list_totals() == "[]", "the second deletion")
 
 
 def test_copy_of_a_site_lacks_the_key_of_its_next_enrolment(deployment):

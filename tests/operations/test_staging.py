@@ -61,7 +61,7 @@ def test_candidate_stays_at_the_pilots_until_it_is_promoted(fleet):
     fleet.run_command("audit")
 
 
-def test_recovery_keeps_the_staging_and_gives_no_candidate_to_a_restored_tag(fleet):
+def test_recovery_keeps_the_staging_and_the_pilots_and_withholds_the_candidate(fleet):
     stage_candidate(fleet)
     create_backup(fleet)
     fleet.run_command("sites", "tag", "south", "--remove", "pilot")
@@ -73,15 +73,29 @@ def test_recovery_keeps_the_staging_and_gives_no_candidate_to_a_restored_tag(fle
     wait_until(lambda: get_restore(fleet) is None, "the end of the recovery")
     status = fleet.run_command("status")
     assert (status["candidate"]["release"], status["staging_policy"]["promote_after_seconds"]) == (2, 5 * 86_400)
-    assert "pilot" in fleet.get_site("south")["tags"]
+    assert [fleet.get_site(name)["tags"] for name in SITES] == [["coast", "pilot"], ["coast"], []]
     for name in ("north", "south"):
         wait_for_own_controller(fleet, name)
 
-    fleet.run_command("sites", "tag", "south", "--remove", "pilot")
     fleet.run_command("releases", "resume")
     for name, number in (("north", 2), ("west", 1)):
         wait_for_release(fleet, name, number)
     assert not show_policy(fleet, "south")["has_policy"]
+
+
+def test_recovery_returns_pilots_that_were_chosen_after_the_backup(fleet):
+    create_backup(fleet)
+    fleet.add_site("east")
+    fleet.run_command("sites", "tag", "north", "south", "--add", "early")
+    fleet.run_command("releases", "configure", "--first", "early")
+    fleet.run_command("sites", "tag", "north", "--add", "pilot")
+    fleet.run_command("releases", "configure", "--first", "pilot")
+    fleet.run_command("sites", "tag", "east", "--add", "pilot")
+    fleet.complete_run(2)
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the recovery")
+    assert [site["id"] for site in fleet.run_command("sites", "list") if "pilot" in site["tags"]] == ["east", "north"]
 
 
 def test_second_task_stages_its_releases_alone(deployment):

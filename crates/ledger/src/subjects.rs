@@ -146,6 +146,7 @@ impl Command {
             },
             Self::Staging(command) => match command {
                 StagingCommand::SetPolicy(_) => write(Subject::Staging),
+                StagingCommand::RecordPilots => none,
                 StagingCommand::TagSites { sites, .. } => {
                     write(Subject::Staging).with_written(sites.iter().cloned().map(Subject::SiteTags))
                 }

@@ -3,7 +3,7 @@
 //! | Prefixes | Tables |
 //! |---|---|
 //! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads, and the other gaps are retired. |
-//! | 60 to 69 | `records/task.rs` and `records/staging.rs`. The chain of decisions records 60 to 65. |
+//! | 60 to 69 | `records/task.rs` and `records/staging.rs`. The chain of decisions records 60 to 67. |
 //! | 70 to 79 | `records/site_lease.rs` and `records/webhook.rs` |
 //! | 80 to 89 | `history/mod.rs` |
 //! | 96 | `records/savings.rs` |
@@ -174,7 +174,7 @@ pub fn is_decision_key(key: &[u8]) -> bool {
         GENERATIONS.prefix,
         EXPERIMENT_ANNOUNCEMENT.prefix,
     ];
-    TaskId::split_key(key).1.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=65).contains(prefix))
+    TaskId::split_key(key).1.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=67).contains(prefix))
 }
 
 /// Tells whether `key` is one of the decision rows that can end a policy or an access.

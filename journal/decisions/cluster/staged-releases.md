@@ -23,8 +23,8 @@ the other sites derive their policy once more.
 
 ## Tags and recovery
 
-The staging policy is a decision, since its loss would send the next release to all sites. Tags grow with the fleet, so they are not: a backup can restore a tag that was
-removed. The candidate therefore acts nowhere between a recovery and `releases resume`. The first design relied on `is_release_withheld` alone. That stops only a new
+The staging policy is a decision, since its loss would send the next release to all sites. Tags grow with the fleet, so only
+[those of the pilots](../../bugs/fixed/cluster/bug-recovery-restores-removed-pilot.md) are, and no site may have stored their last change. The candidate therefore acts nowhere between a recovery and `releases resume`. The first design relied on `is_release_withheld` alone. That stops only a new
 installation, and an untagged site still has the candidate's model.
 
 ## Evidence

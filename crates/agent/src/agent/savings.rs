@@ -21,11 +21,18 @@ pub(super) async fn share_savings(
     report: &RefCell<Report>,
     views: watch::Receiver<Option<SiteView>>,
 ) -> anyhow::Result<()> {
-    let (mut warnings, mut sent) = (WarningLimiter::default(), None);
+    let (mut warnings, mut sent, mut idle_version) = (WarningLimiter::default(), None, None);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         // A recovery begins a new epoch, and may have lost the totals.
         let epoch = views.borrow().as_ref().filter(|view| !view.is_restoring).map(|view| view.epoch);
+        // A delayed request can store the totals again after their deletion, so that is repeated after each run.
+        if let Some(view) = views.borrow().as_ref().filter(|view| view.active_run.is_none())
+            && std::mem::replace(&mut idle_version, view.latest_version) != view.latest_version
+            && !report.borrow().share_costs
+        {
+            sent = None;
+        }
         let quantities = report.borrow().get_shared_quantities().map(<[_]>::to_vec);
         let current = epoch.zip(quantities.map(|quantities| SiteSavings { site: site.clone(), quantities }));
         let Some((_, savings)) = current.as_ref().filter(|_| current != sent) else { continue };

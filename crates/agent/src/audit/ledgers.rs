@@ -18,13 +18,18 @@ fn list_different_tables(left: &LedgerDigest, right: &LedgerDigest) -> BTreeSet<
     tables.filter(|table| left.tables.get(table) != right.tables.get(table)).copied().collect()
 }
 
-/// Covers all tasks. It omits the replicas in `report.unaudited_replicas`.
+/// Covers all tasks, and every node that answers reads. It omits the replicas in `report.unaudited_replicas`. Any other
+/// node that does not answer gets only a warning.
 pub async fn compare_ledgers(client: &Client, report: &mut AuditReport) -> anyhow::Result<()> {
     let mut nodes = client.get_status().await?.nodes;
-    nodes.retain(|node| node.role == NodeRole::Voter && !report.unaudited_replicas.contains(&node.name));
+    nodes.retain(|node| node.role != NodeRole::Learner && !report.unaudited_replicas.contains(&node.name));
+    nodes.sort_by_key(|node| node.role != NodeRole::Voter);
     let Some((first, others)) = nodes.split_first() else { return Ok(()) };
     for other in others {
-        let clients = [first, other].map(|node| client.pin_address_with_retries(&node.address));
+        let clients = [first, other].map(|node| match node.role {
+            NodeRole::Voter => client.pin_address_with_retries(&node.address),
+            _ => client.pin_address(&node.address),
+        });
         // The tables that have differed in every attempt.
         let mut tables = BTreeSet::from_iter(0..=u8::MAX);
         let start = Instant::now();
@@ -34,7 +39,7 @@ pub async fn compare_ledgers(client: &Client, report: &mut AuditReport) -> anyho
                 for (node, reply) in [first, other].into_iter().zip(replies) {
                     if let Err(error) = reply {
                         report.warnings.push(format!("replica {} was not audited: {error}", node.name));
-                        report.unaudited_replicas.push(node.name.clone());
+                        report.unaudited_replicas.extend((node.role == NodeRole::Voter).then(|| node.name.clone()));
                     }
                 }
                 break;

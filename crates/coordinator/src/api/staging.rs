@@ -1,9 +1,11 @@
 //! Routes for staged releases.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, StagingCommand, StagingPolicy};
+use pessimist_ledger::{Command, StagingCommand, StagingPolicy, StagingQueries};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{NextReleaseRequest, TagRequest};
 use pessimist_types::Release;
@@ -22,10 +24,19 @@ pub fn create_routes() -> Routes {
 }
 
 async fn propose_change(
-    coordinator: &Coordinator,
+    coordinator: &Arc<Coordinator>,
     administrator: &AdministratorCaller,
     command: StagingCommand,
 ) -> Result<StatusCode> {
+    // The tagged sites can belong to any task.
+    let is_new_policy = matches!(command, StagingCommand::SetPolicy(Some(_)));
+    for task in coordinator.list_tasks()? {
+        let (policy, is_recorded) =
+            task.read_ledger(|ledger| Ok((ledger.get_staging_policy()?, ledger.are_pilots_recorded()?)))?;
+        if !is_recorded && (policy.is_some() || is_new_policy && task.task == coordinator.task) {
+            task.propose_command(Command::Staging(StagingCommand::RecordPilots)).await?;
+        }
+    }
     coordinator.with_administrator(administrator).propose_command(Command::Staging(command)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -553,6 +553,7 @@ impl Ledger<'_> {
             self.repeat_revocation(generation, &entry)?;
         }
         self.remove_nameless_tasks()?;
+        self.run_in_each_task(Self::recover_pilot_tags)?;
         self.run_in_each_task(|ledger| ledger.continue_versions(now_ms))?;
         self.apply_abandoned_rows(now_ms)?;
         self.record_generation(Generation { epoch: self.state.epoch, rotation: 0 })?;

@@ -3,9 +3,9 @@
 use pessimist_types::{Release, SiteId};
 
 use super::{Ledger, Outcome, require};
-use crate::records::STAGING_POLICY;
+use crate::records::{PILOT_RECORDING, PILOTS, STAGING_POLICY};
 use crate::tables::SITES;
-use crate::{CommandError, Queries, Response, StagingCommand, StagingPolicy, StagingQueries, Subject};
+use crate::{CommandError, Queries, Response, Site, StagingCommand, StagingPolicy, StagingQueries, Subject};
 
 const MAX_TAG_COUNT: usize = 16;
 
@@ -22,7 +22,14 @@ impl Ledger<'_> {
             return Err(CommandError::Restoring.into());
         }
         match command {
-            StagingCommand::SetPolicy(policy) => self.set_staging_policy(policy)?,
+            StagingCommand::SetPolicy(policy) => {
+                self.set_staging_policy(policy)?;
+                self.record_pilots(&SITES.list_all(self.store)?)?
+            }
+            StagingCommand::RecordPilots => {
+                PILOT_RECORDING.put_record(self.store, &(), &())?;
+                self.record_pilots(&SITES.list_all(self.store)?)?
+            }
             StagingCommand::TagSites { sites, added, removed } => self.tag_sites(&sites, &added, &removed)?,
             StagingCommand::Promote { release, now_ms } => return self.promote_candidate(release, now_ms),
             StagingCommand::PromoteOnEvidence { release, revocation_count, now_ms } => {
@@ -86,9 +93,44 @@ impl Ledger<'_> {
         sites.iter().try_for_each(|site| {
             self.run_in_site_task(&site.id, |ledger| {
                 SITES.put_record(ledger.store, &site.id, site)?;
+                ledger.record_pilots(std::slice::from_ref(site))?;
                 ledger.announce_pilot_change()
             })
         })
+    }
+
+    /// Makes the rows of `sites` in `PILOTS` match their tags. It writes only those that differ, since each is a decision.
+    pub(super) fn record_pilots(&mut self, sites: &[Site]) -> Outcome<()> {
+        if !self.store.are_pilots_recorded()? {
+            return Ok(());
+        }
+        let policy = self.store.get_staging_policy()?;
+        for Site { id, tags, .. } in sites {
+            let has_tag = policy.as_ref().is_some_and(|policy| tags.contains(&policy.pilot_tag));
+            match (has_tag, PILOTS.get_record(self.store, id)?) {
+                (true, None) => PILOTS.put_record(self.store, id, id)?,
+                (false, Some(_)) => PILOTS.delete_record(self.store, id)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the policy's tag to exactly the pilots that the recovered chain names.
+    pub(super) fn recover_pilot_tags(&mut self) -> Outcome<()> {
+        let (Some(policy), true) = (self.store.get_staging_policy()?, self.store.are_pilots_recorded()?) else {
+            return Ok(());
+        };
+        for mut site in SITES.list_all(self.store)? {
+            let is_changed = match PILOTS.get_record(self.store, &site.id)? {
+                Some(_) => site.tags.insert(policy.pilot_tag.clone()),
+                None => site.tags.remove(&policy.pilot_tag),
+            };
+            if is_changed {
+                SITES.put_record(self.store, &site.id, &site)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the candidate that the release `number` ends, or has ended.

@@ -2,6 +2,7 @@
 
 use pessimist_types::SiteId;
 
+use super::sites::create_site;
 use super::{Ledger, Outcome, require};
 use crate::records::{SITE_TASKS, TASK_NAME};
 use crate::tables::{SITES, STATE};
@@ -125,7 +126,11 @@ impl Ledger<'_> {
             return Ok(());
         }
         self.check_site_claim(site)?;
-        self.run_in_task(owner, |ledger| Ok(SITES.delete_record(ledger.store, site)?))?;
+        self.run_in_task(owner, |ledger| {
+            // The site loses its tags.
+            ledger.record_pilots(&[create_site(site.clone())])?;
+            Ok(SITES.delete_record(ledger.store, site)?)
+        })?;
         Ok(SITE_TASKS.put_record(self.store, site, &self.store.get_task_id())?)
     }
 

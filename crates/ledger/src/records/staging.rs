@@ -11,6 +11,10 @@ use crate::{ChangeKind, Queries, ReadStore, Response, Site, StoreResult};
 
 /// The chain of decisions records it, so that no recovery turns staging off.
 pub(crate) const STAGING_POLICY: Table<(), StagingPolicy> = Table::new(65);
+/// The sites with the policy's tag. The chain records them, so that no recovery makes a former pilot one again.
+pub(crate) const PILOTS: Table<SiteId, SiteId> = Table::new(66);
+/// Exists once `PILOTS` follows the tags.
+pub(crate) const PILOT_RECORDING: Table<(), ()> = Table::new(67);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StagingPolicy {
@@ -54,6 +58,8 @@ pub enum StagingCommand {
         cause: Option<String>,
         now_ms: u64,
     },
+    /// From now on, the chain records which sites are the task's pilots.
+    RecordPilots,
 }
 
 impl StagingCommand {
@@ -97,11 +103,15 @@ pub trait StagingQueries: ReadStore {
         STAGING_POLICY.get_record(self, &())
     }
 
+    fn are_pilots_recorded(&self) -> StoreResult<bool> {
+        Ok(PILOT_RECORDING.get_record(self, &())?.is_some())
+    }
+
     fn get_candidate(&self) -> StoreResult<Option<Release>> {
         Ok(self.list_releases(None, 1)?.pop().filter(|release| release.is_staged))
     }
 
-    /// Returns the candidate if the pilots may use it. A recovery can restore a tag that was removed, so the candidate
+    /// Returns the candidate if the pilots may use it. A recovery can lose the last change of a tag, so the candidate
     /// then waits for the administrator.
     fn get_active_candidate(&self) -> StoreResult<Option<Release>> {
         let Some(candidate) = self.get_candidate()? else { return Ok(None) };

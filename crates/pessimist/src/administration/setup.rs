@@ -297,7 +297,15 @@ impl ClusterDirectory {
         archive: Option<&Location>,
     ) -> anyhow::Result<PathBuf> {
         let directory = self.path.join("nodes").join(&node.name);
-        ensure!(!directory.exists(), "{} exists; choose another name", directory.display());
+        if directory.exists() {
+            // A recovery leaves the directories of the nodes that are not among its replicas.
+            let epoch =
+                Credentials::load_directory(&directory.join("credentials")).map(|old| old.get_generation().epoch);
+            let is_obsolete = epoch.is_ok_and(|epoch| epoch < self.authority.get_generation().epoch)
+                && !list_known_revocations(&self.path)?.contains(&Identity::new(Role::Node, &node.name).to_string());
+            ensure!(is_obsolete, "{} exists; choose another name", directory.display());
+            return self.write_node(&directory, node, nodes, task_archive, archive).map(|()| directory);
+        }
         // An incomplete directory would block the name.
         self.write_node(&directory, node, nodes, task_archive, archive)
             .inspect_err(|_| _ = fs::remove_dir_all(&directory))?;
