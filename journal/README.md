@@ -204,8 +204,10 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Fixed bugs: cluster
 
+- [abandon-leaves-seal-under-other-path](bugs/fixed/cluster/bug-abandon-leaves-seal-under-other-path.md): `recover --abandon` left the attached archive sealed under another path
 - [abandon-strands-started-replica](bugs/fixed/cluster/bug-abandon-strands-started-replica.md): A replica that had begun an abandoned recovery never rejoined
 - [abandoned-epoch-shadows-archive](bugs/fixed/cluster/bug-abandoned-epoch-shadows-archive.md): An abandoned recovery hid the current archive
+- [abandoned-recovery-demotes-archive](bugs/fixed/cluster/bug-abandoned-recovery-demotes-archive.md): An archive was never complete again after an abandoned recovery from it
 - [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
 - [activate-ignores-further-task-proposal](bugs/fixed/cluster/bug-activate-ignores-further-task-proposal.md): `tasks activate` ignored a further task's proposal
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
@@ -217,6 +219,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
+- [audit-omits-other-nodes](bugs/fixed/cluster/bug-audit-omits-other-nodes.md): `audit` compared only the voters' ledgers
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
 - [backup-drops-forgotten-model](bugs/fixed/cluster/bug-backup-drops-forgotten-model.md): A backup's intact copy of a forgotten model could not be recovered
 - [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one
@@ -238,6 +241,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
 - [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
 - [changed-simulator-keeps-release-score](bugs/fixed/cluster/bug-changed-simulator-keeps-release-score.md): The best version kept its score after an accepted change of the simulator
+- [changed-witness-reuses-version-number](bugs/fixed/cluster/bug-changed-witness-reuses-version-number.md): A revocation or an enrolment during a recovery removed the witnesses of an outage
 - [check-below-reserve-rotates-leadership](bugs/fixed/cluster/bug-check-below-reserve-rotates-leadership.md): A check whose own files took the disk below the reserve rotated the leadership for ever
 - [check-input-change-unnoticed](bugs/fixed/cluster/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines
 - [check-outage-skips-first-fit](bugs/fixed/cluster/bug-check-outage-skips-first-fit.md): An outage of the check skipped the first fit
@@ -256,6 +260,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [delayed-resume-ends-automatic-rollback-hold](bugs/fixed/cluster/bug-delayed-resume-ends-automatic-rollback-hold.md): A delayed resume ended the hold of the cluster's rollback
 - [delayed-schedule-undoes-task-activation](bugs/fixed/cluster/bug-delayed-schedule-undoes-task-activation.md): A delayed schedule undid a later activation
 - [delayed-tag-of-another-task](bugs/fixed/cluster/bug-delayed-tag-of-another-task.md): A delayed tag could undo its removal
+- [delayed-totals-outlast-consent](bugs/fixed/cluster/bug-delayed-totals-outlast-consent.md): A delayed request stored a site's totals after their deletion
 - [deleted-archive-copy-blocks-abandon](bugs/fixed/cluster/bug-deleted-archive-copy-blocks-abandon.md): A deleted copy of the archive blocked `recover --abandon`
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
 - [detach-after-recovery-loses-models](bugs/fixed/cluster/bug-detach-after-recovery-loses-models.md): A detachment discarded the only copy of most models
@@ -355,6 +360,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [node-list-without-leader](bugs/fixed/cluster/bug-node-list-without-leader.md): `nodes list` showed no leader
 - [nodes-add-stops-agents](bugs/fixed/cluster/bug-nodes-add-stops-agents.md): Adding a node that created its own cluster stops agents
 - [noisy-check-waits-for-dead-replica](bugs/fixed/cluster/bug-noisy-check-waits-for-dead-replica.md): Rounding errors stopped a run while a replica was down
+- [old-archive-copy-counts-as-complete](bugs/fixed/cluster/bug-old-archive-copy-counts-as-complete.md): A copy of the archive from before an earlier recovery counted as complete
 - [old-disk-of-sole-replica](bugs/fixed/cluster/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself
 - [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
@@ -389,6 +395,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-drops-zones](bugs/fixed/cluster/bug-recovery-drops-zones.md): A recovery dropped the zones
 - [recovery-from-lagging-disk](bugs/fixed/cluster/bug-recovery-from-lagging-disk.md): A recovery from one disk ignored what only another had
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
+- [recovery-restores-removed-pilot](bugs/fixed/cluster/bug-recovery-restores-removed-pilot.md): A recovery from a backup made a former pilot one again
 - [recovery-returns-to-stolen-archive-key](bugs/fixed/cluster/bug-recovery-returns-to-stolen-archive-key.md): A recovery from a backup returned to a stolen archive key
 - [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
 - [recovery-undoes-acknowledged-site-status](bugs/fixed/cluster/bug-recovery-undoes-acknowledged-site-status.md): The end of a recovery undid an acknowledged revocation or resumption
@@ -433,6 +440,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [returned-task-blocks-replica](bugs/fixed/cluster/bug-returned-task-blocks-replica.md): One site's returned task blocked a replica
 - [returned-task-forges-per-site](bugs/fixed/cluster/bug-returned-task-forges-per-site.md): One site's false task made a worse version replace the release
 - [revived-exclusion](bugs/fixed/cluster/bug-revived-exclusion.md): An old disk revived an exclusion that had ended
+- [revocation-blocks-recovery-of-small-task](bugs/fixed/cluster/bug-revocation-blocks-recovery-of-small-task.md): A revocation during a recovery blocked its end beside a small task
 - [revoked-certificate-opens-unlimited-connections](bugs/fixed/cluster/bug-revoked-certificate-opens-unlimited-connections.md): A revoked certificate opens unlimited connections
 - [revoked-operator-finishes-request](bugs/fixed/cluster/bug-revoked-operator-finishes-request.md): A revoked operator finished a request
 - [revoked-operator-keeps-tokens](bugs/fixed/cluster/bug-revoked-operator-keeps-tokens.md): A revoked operator's unused tokens still enrolled sites
@@ -475,6 +483,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
 - [site-can-grow-files-without-limit](bugs/fixed/cluster/bug-site-can-grow-files-without-limit.md): A site's holds, a command's output and a viewer's downloads had no bound
 - [site-link-removes-simulator-input](bugs/fixed/cluster/bug-site-link-removes-simulator-input.md): A site's link removed a simulator's input from the bundle
+- [site-with-skipped-copy-never-trains](bugs/fixed/cluster/bug-site-with-skipped-copy-never-trains.md): A site that had seen only the copy of a skip got older versions, and never trained again
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took
 - [slow-archive-rotates-leadership](bugs/fixed/cluster/bug-slow-archive-rotates-leadership.md): With one replica down, a slow archive rotated the leadership for ever
@@ -541,6 +550,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [worker-copy-stalls-run](bugs/fixed/cluster/bug-worker-copy-stalls-run.md): An outage of one replica and one worker stalled the run
 - [worker-evicted-without-copies](bugs/fixed/cluster/bug-worker-evicted-without-copies.md): An admission evicted a worker without copying its uploads
 - [worker-hides-too-few-disks](bugs/fixed/cluster/bug-worker-hides-too-few-disks.md): A worker hid `too_few_disks`
+- [worker-name-refused-after-recovery](bugs/fixed/cluster/bug-worker-name-refused-after-recovery.md): `create-node` refused a worker's name after a recovery
 - [world-readable-files](bugs/fixed/cluster/bug-world-readable-files.md): Log-derived files were readable by every local user (`log-derived-files-world-readable`, `plant-page-world-readable`)
 - [write-protected-backup-replaced](bugs/fixed/cluster/bug-write-protected-backup-replaced.md): `backup` replaced a fuller backup whose ledger was write-protected
 - [wrong-answers-around-restores](bugs/fixed/cluster/bug-wrong-answers-around-restores.md): Wrong answers during and after a restore

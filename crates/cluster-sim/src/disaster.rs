@@ -115,7 +115,13 @@ fn try_recovery(world: &World, sites: &[SiteId]) -> StoreResult<Result<Recovery,
     let log = world.cluster.borrow().log[..backup_count].to_vec();
     let mut recovery = Recovery { log, ledger: backup.clone(), outcome: "" };
     let source = if is_complete { SourceKind::SealedArchive } else { SourceKind::Backup };
-    recovery.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: 0, source, now_ms: 0 })?;
+    recovery.apply_recovery(RecoveryCommand::Start {
+        epoch: 1,
+        wait_ms: 0,
+        source,
+        now_ms: 0,
+        rule_revision: pessimist_ledger::RECOVERY_RULE_REVISION,
+    })?;
 
     let early_count = world.draw_index(2 * copies.len()).min(copies.len());
     let returned_count = world.draw_number(early_count as u64..=copies.len() as u64) as usize;

@@ -151,7 +151,7 @@ fn archive_is_complete_only_if_each_later_cluster_has_demanded_witnesses() {
     let repeated = ChainModel { has_archive: true, ..create_chain_model(1, 2) };
     for (model, flaws) in [
         (upgraded, &[ChainFlaw::NoLedgerVersionCheck][..]),
-        (repeated, &[ChainFlaw::NoNextEpochCheck, ChainFlaw::NoRecoveryWitnesses]),
+        (repeated, &[ChainFlaw::NoNextEpochCheck, ChainFlaw::NoRecoveryWitnesses, ChainFlaw::EarlyCopy]),
     ] {
         assert_eq!(check_model(model, 4).violation, None, "{flaws:?}");
         for &flaw in flaws {

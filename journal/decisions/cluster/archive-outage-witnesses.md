@@ -41,14 +41,14 @@ The recovery's inputs are the same with and without the lost run. So either ever
 
 `pessimist-cluster-sim chain --archive --versions 2 --recoveries 1 --roster-changes 1` has no violation, and fails with the flaws `no-outage-witnesses` and `single-outage-witness`. A test of the real ledger tries each set
 of witnesses among five sites with each set of reporting sites, five changes at the failure, and both ends of the archive.
-With `--versions 1 --recoveries 2`, the model fails only with `no-next-epoch-check` or `no-recovery-witnesses`, and with `--outage-before-upgrade` only with `no-ledger-version-check`.
+With `--versions 1 --recoveries 2`, the model fails only with `no-next-epoch-check`, `no-recovery-witnesses` or `early-copy`, and with `--outage-before-upgrade` only with `no-ledger-version-check`.
 
 ## Costs and limits
 
 - An upload costs nothing more. A poll and the opening of a round read one absent row. An outage between two runs writes one row for each site, once.
 - A night stops if the archive and over half of each task's sites are unreachable together, even if the operator suspends those sites.
 - `archive detach` ends the wait, since a cluster must survive the loss of both for good. An archive that was unreachable then cannot know it, and has no witnesses.
-- A recovery that skips publishes its copy without witnesses. If a further one continues the archive's numbers, a site that saw only that copy gets a lower number, but none twice. The model excepts this.
+- A recovery that skips [defers its copy](../../bugs/fixed/cluster/bug-site-with-skipped-copy-never-trains.md) until it has witnesses.
 - An outage that began under an unreleased build with ledger version 6, before these rules, has no witnesses.
 - Once a witness has revealed the outage, the archive has the guarantees of a backup, with their assumption about the last enrolments.
 

@@ -45,6 +45,8 @@ pub enum ChainFlaw {
     NoRecoveryWitnesses,
     /// An archive counts as complete although its outage began before the upgrade that demands witnesses.
     NoLedgerVersionCheck,
+    /// The copy with which a recovery skips the numbers needs no witness.
+    EarlyCopy,
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -351,11 +353,13 @@ impl ChainModel {
         if !self.is_honest(site_index) {
             return;
         }
-        let version = get_next_version(chain) - 1;
-        // The copy with which a recovery skips the numbers precedes its witnesses. No other epoch has that number.
-        let has_only_copy = self.has_archive && site.highest_version.is_multiple_of(EPOCH_STRIDE);
-        state.has_received_older_version |= version < site.highest_version && !has_only_copy;
-        site.highest_version = version;
+        // Until the copy that follows a skip, the poll names no version.
+        let is_copy_deferred = get_next_version(chain).is_multiple_of(EPOCH_STRIDE);
+        if !is_copy_deferred {
+            let version = get_next_version(chain) - 1;
+            state.has_received_older_version |= version < site.highest_version;
+            site.highest_version = version;
+        }
         state.seen_versions.extend(chain.iter().filter(|(_, decision)| matches!(decision, Decision::Publish { .. })));
         for (index, record) in chain.iter().enumerate() {
             let has_stored = |site: &u8| {
@@ -390,6 +394,9 @@ impl ChainModel {
         // A skip repeats a model under the first new number, without a round.
         let decision = match is_continued {
             true => Decision::FinishRecovery { next_version },
+            false if complete_length.is_some() && !self.has_flaw(ChainFlaw::EarlyCopy) => {
+                Decision::FinishRecovery { next_version: next_version - 1 }
+            }
             false => Decision::Publish { version: next_version - 1 },
         };
         chain.push((authority, decision));

@@ -41,8 +41,7 @@ impl ArchiveSource {
         let (mut histories, mut failures, mut last_epoch) = (Vec::new(), Vec::new(), 0);
         for name in store.list_directories().await? {
             let directory = store.open_directory(&name);
-            let parse_epoch = |name: &String| name.strip_prefix(EPOCH_PREFIX)?.parse::<u64>().ok();
-            let epochs: BTreeSet<_> = directory.list_directories().await?.iter().filter_map(parse_epoch).collect();
+            let epochs = list_epochs(&directory).await?;
             let Some(&epoch) = epochs.last() else { continue };
             last_epoch = last_epoch.max(epoch);
             let epochs = Vec::from_iter(epochs.into_iter().rev().filter(|&epoch| is_eligible(epoch)));
@@ -68,8 +67,15 @@ impl ArchiveSource {
     }
 
     /// Follows `seal_history`, and tells whether the seal is at the URL that the nodes use. Otherwise this is a copy.
+    /// So it is if a later epoch has written there: that seal is an earlier recovery's.
     pub async fn is_original_sealed(&self) -> bool {
         let read_head = async {
+            let store = Store::open_location(&self.head.state.attachment.location).await.ok()?;
+            for name in store.list_directories().await.ok()? {
+                if list_epochs(&store.open_directory(&name)).await.ok()?.last() > Some(&self.last_epoch) {
+                    return None;
+                }
+            }
             let history = History::open_epoch(&self.head.state.attachment, self.head.cluster.epoch).await.ok()?;
             history.list_segments().await.ok()?.head
         };
@@ -115,6 +121,12 @@ impl ArchiveSource {
             result => result,
         }
     }
+}
+
+/// Lists the epochs that have written to the attachment in `directory`.
+async fn list_epochs(directory: &Store) -> ArchiveResult<BTreeSet<u64>> {
+    let parse_epoch = |name: &String| name.strip_prefix(EPOCH_PREFIX)?.parse().ok();
+    Ok(directory.list_directories().await?.iter().filter_map(parse_epoch).collect())
 }
 
 /// Opens the first of `epochs` that has a segment in `directory`, which is the attachment `name`.

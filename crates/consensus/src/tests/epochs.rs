@@ -38,6 +38,7 @@ fn recover_nodes(cluster: &mut TestCluster, indexes: &[usize], path: &Path, epoc
         wait_ms: 0,
         source: pessimist_ledger::SourceKind::Backup,
         now_ms: 0,
+        rule_revision: pessimist_ledger::RECOVERY_RULE_REVISION,
     });
     create_epoch(&open_ledger_file(path).unwrap(), epoch, &[command], true, &replicas).unwrap();
 }

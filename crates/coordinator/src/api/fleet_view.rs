@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use pessimist_ledger::{LedgerState, Node, Queries, SiteStatus, StoreResult, TaskId, TaskQueries};
+use pessimist_ledger::{LedgerState, Node, Queries, RecoveryQueries, SiteStatus, StoreResult, TaskId, TaskQueries};
 use pessimist_protocol::wire::SiteView;
 use pessimist_types::Hash;
 
@@ -36,7 +36,10 @@ impl FleetView {
 
     fn read_view(ledger: &TaskLedger, key: (u64, TaskId)) -> StoreResult<Self> {
         let state = ledger.get_state()?;
-        let manifest = state.latest_version.map_or(Ok(None), |version| ledger.get_manifest_bytes(version))?;
+        // Until a recovery has published its first version, a site can have seen a later one than the ledger's.
+        let is_outdated = state.restore.is_some() || ledger.is_copy_deferred()?;
+        let latest_version = state.latest_version.filter(|_| !is_outdated);
+        let manifest = latest_version.map_or(Ok(None), |version| ledger.get_manifest_bytes(version))?;
         let revoked_identities = ledger.list_revoked_identities()?.into_iter();
         let common_view = SiteView {
             revoked_nodes: revoked_identities.filter(|identity| identity.starts_with("node ")).collect(),
@@ -46,7 +49,7 @@ impl FleetView {
             active_site_count: state.active_site_count,
             active_run: state.active_run,
             round: state.active_round.map_or(Ok(None), |round| ledger.get_round(round))?,
-            latest_version: state.latest_version,
+            latest_version,
             latest_hash: manifest.as_deref().map(Hash::digest_bytes),
             learner_version: state.version.learner,
             active_task: ledger.get_task_activation()?.map(|active| active.bundle),

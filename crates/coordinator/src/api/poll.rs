@@ -129,9 +129,6 @@ async fn poll_cluster(
         is_unchanged = Instant::now() < deadline && read_wait_key()? == wait_key;
     }
     let (mut view, fleet) = read_site_view(&coordinator, &caller, &stored_releases)?;
-    if view.is_restoring {
-        (view.latest_version, view.latest_hash) = (None, None);
-    }
     if let Some(cursor) = &decisions {
         view.decisions = coordinator.create_update(&caller.id, cursor)?;
         view.restrictions = coordinator.sign_pending_restrictions(&caller.id, view.decisions.as_ref())?;

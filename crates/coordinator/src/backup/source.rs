@@ -31,7 +31,8 @@ use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
 pub(super) const CLUSTER_ID_FILE: &str = "cluster-id.txt";
-/// In the cluster directory. If the last recovery had a complete source, it holds its epoch and the source's position.
+/// In the cluster directory. If the last recovery had a complete source, it holds its epoch, the source's epoch and the
+/// digest of the source's sites. Its witnesses are in any majority of the same sites.
 const COMPLETE_RECOVERY_FILE: &str = "complete-recovery.json";
 /// The number of blobs that are read from an archive at a time.
 const BLOB_CONCURRENCY: usize = 16;
@@ -217,7 +218,8 @@ impl RecoverySource {
     /// Returns the contents of `COMPLETE_RECOVERY_FILE` after a recovery to `epoch`.
     fn encode_complete_recovery(&self, epoch: u64) -> anyhow::Result<Vec<u8>> {
         let source = self.list_sources().find(|source| source.archive.is_some()).unwrap_or(self);
-        Ok(serde_json::to_vec(&(epoch, source.get_position()?))?)
+        let state = source.ledger.get_state()?;
+        Ok(serde_json::to_vec(&(epoch, state.epoch, state.chain.registry_digest))?)
     }
 
     async fn read_blob(&self, hash: Hash) -> anyhow::Result<Option<Bytes>> {
@@ -389,7 +391,13 @@ impl RecoverySource {
         } else {
             SourceKind::Backup
         };
-        let start = Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, source, now_ms });
+        let start = Command::Recovery(RecoveryCommand::Start {
+            epoch,
+            wait_ms,
+            source,
+            now_ms,
+            rule_revision: pessimist_ledger::RECOVERY_RULE_REVISION,
+        });
         let restrictions = self.list_sources().flat_map(|source| &source.unfinished_recoveries).flatten().cloned();
         let offers = restrictions.map(|restrictions| RecoveryCommand::OfferRestrictions { restrictions, now_ms });
         // A damaged header need not prevent a recovery.

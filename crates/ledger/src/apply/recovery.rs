@@ -28,10 +28,11 @@ use crate::tables::{
     is_restriction_key,
 };
 use crate::{
-    Blob, BlobKind, ChainHead, ChainRank, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation,
-    HoldReason, LedgerState, LogPosition, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery, RecoveryCommand,
-    RecoveryQueries, RegistryEntry, Restore, Restrictions, Round, Row, Run, RunStatus, Site, SiteStatus, SourceKind,
-    Store, Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value, encode_value,
+    ArchiveOutageQueries, Blob, BlobKind, ChainHead, ChainRank, CommandError, DecisionQueries, DecisionRecord,
+    EPOCH_STRIDE, Generation, HoldReason, LedgerState, LogPosition, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery,
+    RecoveryCommand, RecoveryQueries, RegistryEntry, Restore, Restrictions, Round, Row, Run, RunStatus, Site,
+    SiteStatus, SourceKind, Store, Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value,
+    encode_value,
 };
 
 const CANCELLATION_DETAIL: &str = "the cluster was restored";
@@ -52,14 +53,20 @@ impl Ledger<'_> {
         if self.store.task != TaskId::FIRST && !is_of_task {
             return self.run_in_task(TaskId::FIRST, |ledger| ledger.apply_recovery_command(command));
         }
+        self.dispatch_recovery_command(command)?;
+        self.publish_deferred_copies()
+    }
+
+    fn dispatch_recovery_command(&mut self, command: RecoveryCommand) -> Outcome<()> {
         match command {
             RecoveryCommand::RecordGeneration(generation) => self.record_generation(generation),
             RecoveryCommand::RecordLostDecision(decision) => {
                 self.state.lost_decision.get_or_insert(decision);
                 Ok(())
             }
-            RecoveryCommand::Start { epoch, wait_ms, source, now_ms } => {
-                self.start_recovery(epoch, wait_ms, source, now_ms)
+            RecoveryCommand::Start { epoch, wait_ms, source, now_ms, rule_revision } => {
+                self.start_recovery(epoch, wait_ms, source, now_ms)?;
+                self.update_recovery(|recovery| recovery.rule_revision = rule_revision)
             }
             RecoveryCommand::Reopen { head, now_ms } => self.reopen_recovery(head, now_ms),
             RecoveryCommand::OfferRecords { records, rank, now_ms } => self.offer_records(records, rank, now_ms),
@@ -601,6 +608,13 @@ impl Ledger<'_> {
         Ok(WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?)
     }
 
+    fn publish_deferred_copies(&mut self) -> Outcome<()> {
+        let skipped_at_ms = RECOVERY.get_record(self.store, &())?.and_then(|recovery| recovery.deferred_copy_at_ms);
+        let (Some(now_ms), false) = (skipped_at_ms, self.store.lacks_outage_witnesses()?) else { return Ok(()) };
+        self.update_recovery(|recovery| recovery.deferred_copy_at_ms = None)?;
+        self.run_in_each_task(|ledger| ledger.continue_versions(now_ms))
+    }
+
     /// Makes the latest version one that has a model and directly precedes the next, since merges count their staleness
     /// by subtraction. If no model of the current policy survives, the next run starts a new policy.
     fn continue_versions(&mut self, now_ms: u64) -> Outcome<()> {
@@ -609,6 +623,12 @@ impl Ledger<'_> {
         let Some(best) = self.state.best_version else { return Ok(()) };
         if self.state.next_version == latest + 1 {
             return Ok(());
+        }
+        // A further recovery from the same archive would continue its numbers, and give a site an older version.
+        if self.store.lacks_outage_witnesses()?
+            && RECOVERY.get_record(self.store, &())?.is_some_and(|recovery| recovery.rule_revision >= 1)
+        {
+            return self.update_recovery(|recovery| recovery.deferred_copy_at_ms = Some(now_ms));
         }
         let best = get_existing_version(self.store, best)?.manifest;
         let manifest = Manifest {

@@ -78,7 +78,7 @@ pub trait ArchiveOutageQueries: ReadStore {
     /// For a recovery to `epoch` from an archive that ends with this ledger, returns why a version without witnesses can
     /// have followed it. The archive is a complete source only if there is no such cause.
     ///
-    /// `is_repeated` tells that the recovery to `epoch - 1` had this archive as a complete source.
+    /// `is_repeated` tells that the recovery to `epoch - 1` had this archive, with the same sites, as a complete source.
     fn find_incompleteness(&self, epoch: u64, is_repeated: bool) -> StoreResult<Option<&'static str>> {
         let (state, archived) = (self.get_state()?, self.summarize_archived_state()?);
         let causes = [

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pessimist_types::field_format::{is_omitted, since_format_4};
+use pessimist_types::field_format::{AddedField, is_omitted, since_format_4};
 use pessimist_types::{Hash, Judgement, Release, SiteId, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,6 +22,8 @@ pub const EPOCH_STRIDE: u64 = 1_000_000;
 /// The highest epoch, which keeps `epoch * EPOCH_STRIDE` below `Manifest::MAX_NUMBER`. Earlier releases used the Unix
 /// time as the epoch.
 pub const MAX_EPOCH: u64 = 1 << 32;
+/// The rules of a new recovery. One that an earlier build began keeps its own, so that its log replays unchanged.
+pub const RECOVERY_RULE_REVISION: u32 = 1;
 
 /// The position of the source from which each epoch was recovered. Release 0.4.0 recorded none.
 pub(crate) const ORIGINS: Table<u64, LogPosition> = Table::new(100);
@@ -83,7 +85,14 @@ pub enum RecoveryCommand {
     /// Stops the cluster. The caller has verified the decision's signature, and that the ledger lacks it.
     RecordLostDecision(LostDecision),
     /// Begins a recovery in `epoch`, and cancels the active run.
-    Start { epoch: u64, wait_ms: u64, source: SourceKind, now_ms: u64 },
+    Start {
+        epoch: u64,
+        wait_ms: u64,
+        source: SourceKind,
+        now_ms: u64,
+        #[serde(default, with = "AddedField::<101>")]
+        rule_revision: u32,
+    },
     /// Begins the last recovery again, if `RecoveryQueries::can_reopen_recovery` holds for the verified `head`.
     Reopen { head: ChainHead, now_ms: u64 },
     /// Offers consecutive records of a chain.
@@ -207,6 +216,11 @@ pub(crate) struct Recovery {
     pub is_complete: bool,
     /// The generation and the records that its end has continued, unless it skipped numbers.
     pub continued_chain: Option<(Generation, RecordMark)>,
+    #[serde(default, with = "AddedField::<102>")]
+    pub rule_revision: u32,
+    /// When it skipped the numbers, while the first version under the new ones waits for the witnesses of an outage.
+    #[serde(default, with = "AddedField::<103>")]
+    pub deferred_copy_at_ms: Option<u64>,
 }
 
 /// What that recovery has lost of one task.
@@ -226,6 +240,12 @@ pub(crate) struct TaskProgress {
     pub last_round: u64,
     reported_count: usize,
     known_count: usize,
+    /// The sites that were enrolled before this recovery changed any.
+    prior_count: usize,
+    /// Those of them that have reported with their key from that time.
+    prior_reported_count: usize,
+    /// Those of them that this recovery has revoked.
+    revoked_count: usize,
 }
 
 /// What a recovery has learned so far.
@@ -339,6 +359,11 @@ pub trait RecoveryQueries: ReadStore {
         Ok(self.get_state()?.restore.is_some() && mark.count > committed_count && self.has_records(mark)?)
     }
 
+    /// Tells whether the last recovery has skipped the numbers, and has yet to publish a version under the new ones.
+    fn is_copy_deferred(&self) -> StoreResult<bool> {
+        Ok(RECOVERY.get_record(self, &())?.is_some_and(|recovery| recovery.deferred_copy_at_ms.is_some()))
+    }
+
     /// Tells whether a recovery has ended, and can still skip the numbers that a site unknown to it has seen. Only the
     /// first version of an epoch may skip.
     fn can_skip_numbers(&self) -> StoreResult<bool> {
@@ -433,11 +458,24 @@ fn merge_registry(store: &(impl ReadStore + ?Sized), generation: Generation) -> 
     Ok(registry.into_values().collect())
 }
 
+/// Returns the site's `entry` without the changes during the recovery in `epoch`, unless that has added the site.
+fn find_prior_entry(
+    store: &(impl ReadStore + ?Sized),
+    entry: &RegistryEntry,
+    epoch: u64,
+) -> StoreResult<Option<RegistryEntry>> {
+    if entry.position.0.epoch < epoch {
+        return Ok(Some(entry.clone()));
+    }
+    let restored = SITE_CHANGES.get_record(store, &entry.site)?.and_then(|change| change.restored);
+    Ok(store.find_returned_entry(&entry.site)?.into_iter().chain(restored).max_by_key(RegistryEntry::get_rank))
+}
+
 pub(crate) fn compute_progress(
     store: &(impl ReadStore + ?Sized),
     state: &LedgerState,
 ) -> StoreResult<RecoveryProgress> {
-    let Recovery { wait_ms, best_head, has_fork, is_complete, .. } =
+    let Recovery { wait_ms, best_head, has_fork, is_complete, rule_revision, .. } =
         RECOVERY.get_record(store, &())?.unwrap_or_default();
     let registry = merge_registry(store, best_head.generation)?;
     let (mut tasks, mut task_states) = (BTreeMap::new(), BTreeMap::new());
@@ -456,13 +494,32 @@ pub(crate) fn compute_progress(
         reports.entry(site).or_default().push((key_hash, history));
     }
 
+    let find_report = |entry: &RegistryEntry| {
+        let mut own_reports = reports.get(&entry.site).into_iter().flatten();
+        own_reports.find(|(key_hash, _)| entry.get_key_hash().is_none_or(|expected| expected == *key_hash))
+    };
+    let mut has_replaced_sites = false;
+    for entry in registry.iter().filter(|_| rule_revision >= 1) {
+        let prior = find_prior_entry(store, entry, state.epoch)?.filter(|prior| prior.status.receives_releases());
+        let (task, is_enrolled) = (tasks.entry(entry.task).or_default(), entry.status.receives_releases());
+        has_replaced_sites |=
+            prior.as_ref().map(RegistryEntry::get_key_hash) != is_enrolled.then(|| entry.get_key_hash());
+        if let Some(prior) = prior {
+            task.prior_count += 1;
+            task.prior_reported_count += usize::from(find_report(&prior).is_some());
+            task.revoked_count += usize::from(!is_enrolled);
+        }
+    }
+    // The witnesses of an outage are among the archived sites, and a new key has witnessed nothing.
+    let may_lack_witness = has_replaced_sites
+        && tasks.values().any(|task| task.prior_count > 0 && 2 * task.prior_reported_count <= task.prior_count);
+
     let mut has_lost_numbers = has_fork || best_head.records != state.chain.records;
     let (mut awaited_sites, mut reported_count, mut has_lost_rounds) = (Vec::new(), 0, false);
     for entry in registry.iter().filter(|entry| entry.status.receives_releases()) {
         let (task, state) = (tasks.entry(entry.task).or_default(), &task_states[&entry.task]);
         task.known_count += 1;
-        let mut own_reports = reports.get(&entry.site).into_iter().flatten();
-        match own_reports.find(|(key_hash, _)| entry.get_key_hash().is_none_or(|expected| expected == *key_hash)) {
+        match find_report(entry) {
             Some((_, SiteHistory { version, round, release })) => {
                 reported_count += 1;
                 task.reported_count += 1;
@@ -475,12 +532,13 @@ pub(crate) fn compute_progress(
     }
     let digest = registry.iter().fold(Hash::default(), |digest, entry| entry.toggle_in_digest(digest));
     let is_registry_complete = digest == best_head.registry_digest;
-    let known_count = reported_count + awaited_sites.len();
-    let enrolled_count =
-        if is_registry_complete { known_count } else { known_count.max(best_head.enrolled_count as usize) };
-    // Each site that the site registry lacks may belong to any task.
+    let known_count =
+        reported_count + awaited_sites.len() + tasks.values().map(|task| task.revoked_count).sum::<usize>();
+    let unknown_count =
+        if is_registry_complete { 0 } else { (best_head.enrolled_count as usize).saturating_sub(known_count) };
+    // A revoked site can still train for an earlier cluster, and each that the site registry lacks may belong to any task.
     let has_task_majority = |task: &TaskProgress| {
-        task.known_count == 0 || 2 * task.reported_count > task.known_count + enrolled_count - known_count
+        task.known_count == 0 || 2 * task.reported_count > task.known_count + task.revoked_count + unknown_count
     };
     let has_majority = reported_count > 0 && tasks.values().all(has_task_majority);
     Ok(RecoveryProgress {
@@ -489,7 +547,7 @@ pub(crate) fn compute_progress(
         is_registry_complete,
         has_lost_numbers,
         has_lost_rounds,
-        is_source_complete: is_complete && !has_lost_numbers && !has_lost_rounds,
+        is_source_complete: is_complete && !has_lost_numbers && !has_lost_rounds && !may_lack_witness,
         wait_ms,
         registry,
         tasks,

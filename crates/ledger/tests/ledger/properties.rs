@@ -110,6 +110,7 @@ fn create_command(ledger: &Harness, operation: Operation, history: &[Command]) -
             wait_ms: 0,
             source: SourceKind::Backup,
             now_ms,
+            rule_revision: RECOVERY_RULE_REVISION,
         }),
         Operation::FinishRecovery => Command::Recovery(RecoveryCommand::Finish { force: true, now_ms }),
         Operation::Replay(index) => index.get(history).clone(),

@@ -67,6 +67,7 @@ impl Harness {
             wait_ms: WAIT_MS,
             source: SourceKind::Backup,
             now_ms: self.now_ms,
+            rule_revision: RECOVERY_RULE_REVISION,
         });
         ledger
     }
@@ -524,6 +525,7 @@ fn recovery_invalidates_unused_tokens_and_refuses_an_earlier_epoch() {
         wait_ms: 0,
         source: SourceKind::Backup,
         now_ms: 0,
+        rule_revision: RECOVERY_RULE_REVISION,
     }));
 }
 

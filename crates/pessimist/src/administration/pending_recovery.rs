@@ -80,6 +80,7 @@ fn list_pending_seals(path: &Path) -> anyhow::Result<Vec<(u64, Location)>> {
 }
 
 /// A seal may remain if `healths` show that the earlier cluster works without that archive, which can be a deleted copy.
+/// Another URL can name the same archive, which is then not current.
 async fn remove_seal(
     path: &Path,
     location: &Location,
@@ -89,7 +90,7 @@ async fn remove_seal(
     let result = RecoverySource::unseal_archive(location, &path.join("root"), epoch).await;
     let mut archives = healths.iter().flatten().filter_map(|health| health.archive.as_ref());
     let is_unused = healths.iter().flatten().any(|health| health.is_ready)
-        && archives.all(|archive| archive.url != location.to_string());
+        && archives.all(|archive| archive.is_current && archive.url != location.to_string());
     match result.with_context(|| format!("cannot remove the seal of the archive {location}")) {
         Err(error) if is_unused => tracing::warn!("{error:#}; the earlier cluster does not use it"),
         result => result?,

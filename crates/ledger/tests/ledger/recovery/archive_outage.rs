@@ -32,7 +32,13 @@ impl Harness {
         let is_complete = self.store.find_incompleteness(epoch, false).unwrap().is_none();
         let source = if is_complete { SourceKind::SealedArchive } else { SourceKind::Backup };
         let mut ledger = self.clone();
-        ledger.apply_recovery(RecoveryCommand::Start { epoch, wait_ms: WAIT_MS, source, now_ms: 0 });
+        ledger.apply_recovery(RecoveryCommand::Start {
+            epoch,
+            wait_ms: WAIT_MS,
+            source,
+            now_ms: 0,
+            rule_revision: RECOVERY_RULE_REVISION,
+        });
         ledger.return_copies(copies, true);
         ledger.apply_command(Command::Recovery(RecoveryCommand::Finish { force: false, now_ms: 0 })).ok()?;
         Some(ledger.get_state().next_version)
@@ -227,7 +233,13 @@ fn epoch_that_has_not_reached_its_complete_archive_needs_witnesses() {
     let archive = create_backup();
     assert_eq!(archive.store.find_incompleteness(2, true).unwrap(), None);
     let (mut ledger, source) = (archive.clone(), SourceKind::SealedArchive);
-    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
+    ledger.apply_recovery(RecoveryCommand::Start {
+        epoch: 1,
+        wait_ms: WAIT_MS,
+        source,
+        now_ms: 0,
+        rule_revision: RECOVERY_RULE_REVISION,
+    });
     ledger.begin_outage(&archive);
     ledger.confirm_witnesses(0..3);
     ledger.return_copies(&poll_sites(&archive, 1..3), true);

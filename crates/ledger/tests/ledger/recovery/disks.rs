@@ -17,7 +17,13 @@ fn create_fork() -> [Harness; 3] {
 
 fn start_from_disk(disk: &Harness, position: LogPosition) -> Harness {
     let (mut ledger, source) = (disk.clone(), SourceKind::Disk(position));
-    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: disk.now_ms });
+    ledger.apply_recovery(RecoveryCommand::Start {
+        epoch: 1,
+        wait_ms: WAIT_MS,
+        source,
+        now_ms: disk.now_ms,
+        rule_revision: RECOVERY_RULE_REVISION,
+    });
     ledger
 }
 

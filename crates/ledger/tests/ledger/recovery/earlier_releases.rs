@@ -101,7 +101,13 @@ fn recovery_of_the_first_release_is_attributed_and_invalidates_its_tokens() {
     let mut ledger = Harness::with_version_1(1);
     let token = EnrolmentToken { hash: hash_text("unused"), expires_at_ms: u64::MAX };
     ledger.apply_valid(Command::InviteSite { site: get_site_id(1), token });
-    let start = RecoveryCommand::Start { epoch: 7, wait_ms: 0, source: SourceKind::Backup, now_ms: 0 };
+    let start = RecoveryCommand::Start {
+        epoch: 7,
+        wait_ms: 0,
+        source: SourceKind::Backup,
+        now_ms: 0,
+        rule_revision: RECOVERY_RULE_REVISION,
+    };
     ledger.apply_valid(Command::Recovery(start).with_administrator("root".into(), 0));
     let ledger = upgrade_ledger(ledger);
     assert_eq!(ledger.store.list_changes(None, 9).unwrap()[0].kind, ChangeKind::Restore);

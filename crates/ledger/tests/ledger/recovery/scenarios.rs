@@ -42,6 +42,7 @@ fn complete_source_continues_the_numbers_with_a_majority_unless_a_site_has_more(
             wait_ms: WAIT_MS,
             source: SourceKind::SealedArchive,
             now_ms: 0,
+            rule_revision: RECOVERY_RULE_REVISION,
         });
         ledger.return_copies(&poll_sites(seen, [0]), true);
         assert!(matches!(ledger.plan_recovery(&mut Planner::default(), 0), Action::Wait { .. }));
