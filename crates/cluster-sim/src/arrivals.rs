@@ -34,6 +34,26 @@ pub enum Shape {
     LostSites,
     /// A tenth of the sites send heartbeats, and never finish any work.
     IdleSites,
+    /// A round takes about 0.7 s.
+    ShortRounds,
+    /// As `short-rounds`, and one site's link needs 3 to 15 s for a cycle and delays its heartbeats.
+    OneSlowLink,
+    /// Three sites have such links.
+    ThreeSlowLinks,
+}
+
+impl Shape {
+    fn has_short_rounds(self) -> bool {
+        matches!(self, Self::ShortRounds | Self::OneSlowLink | Self::ThreeSlowLinks)
+    }
+
+    fn count_slow_links(self) -> usize {
+        match self {
+            Self::OneSlowLink => 1,
+            Self::ThreeSlowLinks => 3,
+            _ => 0,
+        }
+    }
 }
 
 /// The uploads that wait for one replica.
@@ -62,14 +82,21 @@ pub struct Coverage {
 }
 
 fn draw_speed(world: &World, shape: Shape, index: usize) -> SiteSpeed {
+    let is_link_slow = index < shape.count_slow_links();
     let download_ms = match shape {
+        _ if is_link_slow => world.draw_number(1000..=5000),
+        _ if shape.has_short_rounds() => world.draw_number(50..=200),
         Shape::Saturated => world.draw_number(200..=4000),
         Shape::Spread => (200.0 * 40_f64.powf(world.draw_real(0.0..=1.0))) as u64,
         _ => world.draw_number(100..=1200),
     };
     let is_slow =
         shape == Shape::FewSlow && index.is_multiple_of(100) || shape == Shape::ManySlow && index.is_multiple_of(10);
-    let upload_ms = if is_slow { world.draw_number(5000..=15_000) } else { 50 };
+    let upload_ms = match is_slow {
+        true => world.draw_number(5000..=15_000),
+        false if is_link_slow => 2 * download_ms,
+        false => 50,
+    };
     SiteSpeed { download_ms, preparation_ms: world.draw_number(1300..=3700), training_ms: 200, upload_ms }
 }
 
@@ -88,6 +115,7 @@ pub fn measure_coverage(shape: Shape, site_count: usize, round_count: u32, seed:
         let fleet_ms = match shape {
             Shape::Saturated => 12_000,
             Shape::SlowReplica if replica == 0 => 5000,
+            _ if shape.has_short_rounds() => 300,
             _ => 2000,
         };
         let service_us = (1000 * fleet_ms * REPLICA_COUNT / site_count) as u64;
@@ -96,6 +124,7 @@ pub fn measure_coverage(shape: Shape, site_count: usize, round_count: u32, seed:
     let queues: Vec<_> = (0..REPLICA_COUNT).map(create_queue).collect();
     let mut sites: Vec<_> = (0..site_count).map(|index| Site::new(index, draw_speed(&world, shape, index))).collect();
     sites.iter().zip(queues.iter().cycle()).for_each(|(site, queue)| _ = site.queue.set(queue.clone()));
+    sites[..shape.count_slow_links()].iter().for_each(|site| site.link_delay_ms.set(world.draw_number(1000..=3000)));
     let mut agents: Vec<_> = sites.iter().map(|site| site.start_agent(&world)).collect();
     start_cluster(&world, &mut pool, &sites);
     if shape == Shape::Stalls {

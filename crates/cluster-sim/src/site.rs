@@ -52,6 +52,8 @@ pub struct Site {
     pub first_cycle_end_ms: Cell<u64>,
     /// Where its uploads wait for the cluster's capacity.
     pub queue: OnceCell<Rc<UploadQueue>>,
+    /// The longest time of a heartbeat in the link's buffer. Such a buffer takes a whole upload, which cannot be abandoned then.
+    pub link_delay_ms: Cell<u64>,
 }
 
 impl Site {
@@ -66,6 +68,7 @@ impl Site {
             training_ms: RefCell::default(),
             first_cycle_end_ms: Cell::new(u64::MAX),
             queue: OnceCell::new(),
+            link_delay_ms: Cell::new(0),
         })
     }
 
@@ -126,6 +129,9 @@ impl Agent {
             let progress = self.progress.borrow().estimate_progress(self.get_instant());
             let wait_ms = self.progress.borrow().compute_poll_wait_ms(&RoundTiming::default(), self.get_instant());
             let request = PollRequest { revision: revision.take(), wait_ms, progress, ..PollRequest::default() };
+            if let delay_ms @ 1.. = self.site.link_delay_ms.get() {
+                self.world.scheduler.sleep_for(self.world.draw_number(delay_ms / 2..=delay_ms)).await;
+            }
             let Some(view) = self.world.poll_cluster(&self.site.id, &request).await else {
                 self.world.scheduler.sleep_for(self.world.draw_number(50..=RETRY_DELAY_MS)).await;
                 continue;
@@ -285,6 +291,9 @@ impl Agent {
         let upload_ms = self.site.speed.upload_ms;
         for sent_ms in (PROGRESS_INTERVAL_MS..=upload_ms).step_by(PROGRESS_INTERVAL_MS as usize) {
             self.world.scheduler.sleep_for(PROGRESS_INTERVAL_MS).await;
+            if self.site.link_delay_ms.get() > 0 {
+                continue;
+            }
             self.progress.borrow_mut().record_upload_progress(sent_ms as f64 / upload_ms as f64, self.get_instant());
             if self.trained_round.borrow().as_ref().is_some_and(|round| self.is_work_obsolete(round)) {
                 self.state.borrow_mut().discard_outbox();

@@ -42,3 +42,16 @@ fn slow_sites_at_most_double_a_run_that_merges_each_of_them() {
         assert!(coverage.min_share >= min_share && coverage.unmerged_count == 0, "{runs:?}");
     }
 }
+
+#[test]
+fn each_site_on_a_slow_link_is_merged_although_rounds_are_shorter_than_its_heartbeats() {
+    let fleets = [(12, Shape::OneSlowLink), (12, Shape::ThreeSlowLinks), (130, Shape::OneSlowLink)];
+    fleets.into_par_iter().for_each(|(site_count, shape)| {
+        let max_seconds = 2.0 * measure_coverage(Shape::ShortRounds, site_count, 50, 200).unwrap().run_seconds;
+        (200..208).into_par_iter().for_each(|seed| {
+            let coverage = measure_coverage(shape, site_count, 50, seed).unwrap();
+            let is_expected = coverage.unmerged_count == 0 && coverage.run_seconds <= max_seconds;
+            assert!(is_expected, "{site_count} sites, {shape:?}, seed {seed}: {coverage:?}");
+        });
+    });
+}

@@ -43,4 +43,20 @@ With 1,500 sites and one outlier of every 200, the 1% of slow sites made the nig
 
 On separate machines at `ec66c36d`, the least share was 96.3% with 15,000 sites, 96.0% with a paused, a killed and a slow replica, and 96.4% with 40,000 sites. With 50,000 sites and shards it was 96.2%. Each is one run of 3 to 14 rounds.
 
-**Cost.** A round is longer, since it holds more uploads. Sites that stop together are awaited once, for the liveness timeout. A run of 10 rounds waited 10 s in round 6 for two sites whose first cycle took 47 s, although later rounds would have merged them.
+## The first merge of a site on a slow link
+
+A real agent on 50 kbit/s [was often never merged](../../bugs/fixed/cluster/bug-slow-site-not-merged-once.md). The simulation showed that only once it delayed that site's heartbeats by up to 3 s,
+and then also in small fleets. Each cell counts the runs that left a site out; each row adds to the one above.
+
+| Rule | 12 sites, one slow | 12 sites, three slow | 130 sites, one slow |
+|---|---|---|---|
+| A due site's stale cycle lengthens a large fleet's rounds | 10 of 20 | 4 of 20 | 9 of 20 |
+| One round waits for a due merge as a whole, also after a stale upload | 0 of 20 | 3 of 20 | 2 of 20 |
+| Further merges leave two cycles of the spare time; the heartbeats' delay now varies | 0 of 40 | 0 of 40 | 1 of 40 |
+| The planner remembers a site's estimate while its heartbeat shows no work | 0 of 40 | 0 of 40 | 0 of 40 |
+| **A stale cycle is awaited if one cycle fits** (new seeds 100 to 119) | 0 of 20 | 0 of 20 | 0 of 20 |
+
+These runs have 50 rounds. The longest took 87 s instead of 48 with 12 sites, and 55 s instead of 40 with 130. With 30 rounds and three slow sites, 3 of 20 still left one out.
+In the one such run that was traced, a first cycle of over 20 s and a second of 14 s exceeded the 30 s that the run could spare.
+
+**Cost of the count.** A round is longer, since it holds more uploads. Sites that stop together are awaited once, for the liveness timeout. A run of 10 rounds waited 10 s in round 6 for two sites whose first cycle took 47 s, although later rounds would have merged them.

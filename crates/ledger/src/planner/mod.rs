@@ -90,6 +90,8 @@ struct RoundClock {
 #[derive(Debug, Clone, Default)]
 pub struct Planner {
     clock: RoundClock,
+    /// The last cycle time, in milliseconds, that each site has estimated while the active run had not merged it.
+    unmerged_cycles: BTreeMap<SiteId, u64>,
     /// When this driver saw that over half of the sites had reported to a recovery.
     majority_at_ms: Option<u64>,
     next_assessment_ms: u64,
@@ -226,8 +228,9 @@ impl Planner {
         if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < target_count {
             return Ok(Action::Wait { until_ms: Some(seal_at_ms.min(expiry_ms)) });
         }
+        let (finish_by_ms, cycles) = (self.find_finish_time(run), &mut self.unmerged_cycles);
         let plan @ SealPlan { seal_at_ms, .. } =
-            stragglers::compute_seal_time(store, &round, run, self.find_finish_time(run), &self.clock, input)?;
+            stragglers::compute_seal_time(store, &round, run, finish_by_ms, &self.clock, cycles, input)?;
         self.clock.seal_plan = (plan, now_ms + u64::from(round.active_site_count / SCANNED_SITES_PER_MS));
         Ok(if now_ms < seal_at_ms {
             Action::Wait { until_ms: Some(seal_at_ms.min(now_ms + REPLAN_INTERVAL_MS)) }
@@ -256,6 +259,9 @@ impl Planner {
             let sealed_at_ms = clock.sealed_at_ms.filter(|_| round.index_in_run > 0);
             let merge_ms = sealed_at_ms.map_or(0, |sealed_at_ms| now_ms.saturating_sub(sealed_at_ms));
             let is_same_run = round.index_in_run > 0 && clock.round + 1 == round.round;
+            if !is_same_run {
+                self.unmerged_cycles.clear();
+            }
             let first_quorum_at_ms = clock.first_quorum_at_ms.filter(|_| is_same_run);
             let wait_ms =
                 sealed_at_ms.zip(clock.quorum_at_ms).map_or(0, |(end_ms, start_ms)| end_ms.saturating_sub(start_ms));

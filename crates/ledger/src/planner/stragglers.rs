@@ -4,11 +4,12 @@
 //! A site's cycle is its time to download, train and upload. Its work stays usable for three publications, so the wait
 //! for a slow site is spread evenly over the rounds that remain for it. The round also waits a little past its quorum
 //! for sites that are about to report, and never for a site that cannot arrive. A large fleet always has some very slow
-//! sites, and waits for those only until each is merged once in the run.
+//! sites, and waits for those only until each is merged once in the run. In any fleet, that first merge comes before
+//! another site's further ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pessimist_types::{Judgement, Receipt};
+use pessimist_types::{Judgement, Receipt, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -91,6 +92,8 @@ struct Straggler {
     /// Whether the site's estimate comes from a complete cycle of this run. Otherwise it is often too low, so half a
     /// round is reserved.
     has_uploaded: bool,
+    /// Whether this run has merged the site.
+    is_merged: bool,
     is_merge_due: bool,
 }
 
@@ -109,13 +112,14 @@ pub(super) struct SealPlan {
     pub target_count: u32,
 }
 
-/// Returns when to seal `round`, if nothing changes until then.
+/// Returns when to seal `round`, if nothing changes until then, and updates `unmerged_cycles`.
 pub(super) fn compute_seal_time(
     store: &(impl ReadStore + ?Sized),
     round: &Round,
     Run { timing, round_count, published_count, .. }: &Run,
     finish_by_ms: Option<u64>,
     clock: &RoundClock,
+    unmerged_cycles: &mut BTreeMap<SiteId, u64>,
     input: &PlannerInput,
 ) -> StoreResult<SealPlan> {
     let to_round_time = |time_ms: u64| time_ms.saturating_sub(clock.opened_at_ms);
@@ -147,8 +151,8 @@ pub(super) fn compute_seal_time(
         + if is_large_fleet(round) { later_ms / divisor / RESERVED_WAIT_DIVISOR } else { 0 };
     // An operator who raises the cap permits that much more.
     let min_spare_ms = MIN_SPARE_MS + timing.straggler_cap_ms.saturating_sub(RoundTiming::default().straggler_cap_ms);
-    let spare_ms = allowed_ms.saturating_sub(reserved_ms).max(min_spare_ms).saturating_sub(clock.waited_ms)
-        / if is_second_half { 1 } else { 2 };
+    let total_spare_ms = allowed_ms.saturating_sub(reserved_ms).max(min_spare_ms).saturating_sub(clock.waited_ms);
+    let spare_ms = total_spare_ms / if is_second_half { 1 } else { 2 };
     let max_wait_ms = match finish_by_ms {
         Some(time_ms) => to_round_time(time_ms).saturating_sub(needed_ms) / SPARE_TIME_DIVISOR,
         None if needs_voter => u64::MAX,
@@ -167,6 +171,8 @@ pub(super) fn compute_seal_time(
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
 
     let (mut seal_ms, mut first_cycles, mut stragglers) = (0, Vec::new(), Vec::new());
+    // The longest cycle that the run can afford, of the sites that it has not merged.
+    let mut unmerged_cycle_ms = 0;
     let first_base_version = round.base_version.saturating_sub((*published_count).into());
     for site in SITES.list_all(store)? {
         if site.status != SiteStatus::Active || site.first_round > round.round || reported.contains(&site.id) {
@@ -188,14 +194,24 @@ pub(super) fn compute_seal_time(
         let expiry_ms = to_round_time(seen_at_ms.saturating_add(liveness_timeout_ms));
         let has_uploaded = site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run));
         let progress = activity.and_then(|activity| activity.progress);
+        let is_merged = site.statistics.last_merged_version > Some(first_base_version);
+        let is_merge_due = is_due_round && !is_merged;
+        if !is_merged && let Some(SiteProgress { elapsed_ms, remaining_ms: Some(remaining_ms), .. }) = progress {
+            unmerged_cycles.insert(site.id.clone(), elapsed_ms.saturating_add(remaining_ms));
+        }
+        let affordable_ms = unmerged_cycles.get(&site.id).filter(|&&cycle_ms| !is_merged && cycle_ms <= total_spare_ms);
+        unmerged_cycle_ms = unmerged_cycle_ms.max(affordable_ms.copied().unwrap_or(0));
         let Some(progress) = progress.filter(|progress| Some(progress.round) > site.statistics.last_upload_round)
         else {
+            // On a slow link, the heartbeat of its next cycle can take longer than the remaining rounds.
+            if is_merge_due && affordable_ms.is_some() {
+                seal_ms = seal_ms.max(expiry_ms.min(quorum_ms.saturating_add(liveness_timeout_ms)));
+            }
             // Nothing is known about its work, so it may report at any moment. After an upload in this run, it is
             // working.
             seal_ms = seal_ms.max(if needs_voter && has_uploaded { expiry_ms } else { min_grace_end_ms });
             continue;
         };
-        let is_merge_due = is_due_round && site.statistics.last_merged_version <= Some(first_base_version);
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(heartbeat_age_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Work with so long a cycle would go stale even if every round lasted until `cap_ms`.
@@ -205,16 +221,20 @@ pub(super) fn compute_seal_time(
         // A site's first cycle has no `remaining_ms`, so a wait for its end would be unbounded. Its elapsed time only
         // lengthens the rounds, even if its work is stale, so that the run does not use up its rounds before the site
         // can take part. The site may hang, so this stops once the cycle exceeds `quorum_ms + straggler_cap_ms`.
-        // So does a large fleet's stale cycle whose merge is due, or short rounds would end before the next one begins.
-        let is_work_stale = is_stale(progress.base_version, round.base_version);
-        let is_pacing = progress.remaining_ms.is_none() || is_work_stale && is_merge_due && is_large_fleet(round);
-        if is_pacing && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
+        if progress.remaining_ms.is_none() && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
             first_cycles.push((cycle_ms, is_merge_due));
+        }
+        let is_work_stale = is_stale(progress.base_version, round.base_version);
+        let arrival_ms = to_round_time(seen_at_ms.saturating_add(remaining_ms));
+        // One round waits for a due merge as a whole, since the run may end before a spread wait does. Stale work is
+        // followed by a new cycle, which may have begun since the heartbeat.
+        let merge_at_ms = if is_work_stale { cycle_ms } else { arrival_ms };
+        if is_merge_due && progress.remaining_ms.is_some() && merge_at_ms <= cap_ms {
+            seal_ms = seal_ms.max(expiry_ms);
         }
         if is_work_stale {
             continue;
         }
-        let arrival_ms = to_round_time(seen_at_ms.saturating_add(remaining_ms));
         // The minimum grace applies to an outlier too.
         if arrival_ms <= min_grace_end_ms {
             seal_ms = seal_ms.max(min_grace_end_ms.min(expiry_ms));
@@ -223,6 +243,7 @@ pub(super) fn compute_seal_time(
             arrival_ms,
             expiry_ms,
             has_uploaded,
+            is_merged,
             is_merge_due,
             remaining_round_count: match progress.remaining_ms {
                 Some(_) => progress.count_remaining_rounds(round, *round_count),
@@ -238,7 +259,11 @@ pub(super) fn compute_seal_time(
     // The merge is part of the round, so it uses up to a third of the grace.
     let grace_ms = grace_ms - clock.merge_ms.min(grace_ms / 3);
     let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
+    // A site's further merges leave two cycles for another's first, since that one may be in a stale cycle.
+    let further_wait_ms = arrival_ms.saturating_add(total_spare_ms.saturating_sub(2 * unmerged_cycle_ms));
+    let further_cap_ms = if finish_by_ms.is_some() || needs_voter { cap_ms } else { limit_wait(further_wait_ms) };
     let waits = stragglers.into_iter().map(|straggler| {
+        let cap_ms = if straggler.is_merged { cap_ms.min(further_cap_ms) } else { cap_ms };
         let wait_end_ms = match straggler.remaining_round_count {
             _ if needs_voter && straggler.arrival_ms <= cap_ms => cap_ms,
             1 if straggler.arrival_ms <= cap_ms => cap_ms,
@@ -248,7 +273,7 @@ pub(super) fn compute_seal_time(
                 straggler.arrival_ms.saturating_mul(2) / (2 * round_count - u64::from(!straggler.has_uploaded))
             }
         };
-        (wait_end_ms.min(straggler.expiry_ms), straggler.is_merge_due)
+        (wait_end_ms.min(straggler.expiry_ms).min(cap_ms), straggler.is_merge_due)
     });
     let outlier_count = count_outliers(round);
     let seal_ms = seal_ms.max(find_longest_wait(waits.collect(), outlier_count));

@@ -132,8 +132,9 @@ fn large_fleet_waits_for_its_slowest_site_only_until_a_run_has_merged_it_once() 
 }
 
 #[test]
-fn stale_cycle_lengthens_a_large_fleets_round_only_if_its_sites_merge_is_due() {
-    for (run_round_count, expected_ms) in [(8, 10_000), (20, 0)] {
+fn stale_cycle_holds_a_large_fleets_round_open_only_if_its_sites_merge_is_due() {
+    // After 26 s, the cycle is longer than the 30 s that the run can spare for the next one.
+    for (run_round_count, expected_ms) in [(8, 26_000), (20, 0)] {
         let mut ledger = Harness::with_sites(200);
         ledger.start_run("task", run_round_count);
         ledger.open_round();
