@@ -64,7 +64,7 @@ Two more runs had the final design, at a load of about 190. Every receipt had it
   so all three replicas crept to their limit and refused everyone. Turns now follow the count.
 - **A retry sent whole files.** A request that had waited 10 s for its slot lost its patch. I took that for the cause of the 862 uploads a second, but the patches' bases had also been swept.
 - **A stalled process cannot measure itself in its runtime.** Stopped for 90% of the time, it needed 3 s for each check and 12 s to pass the leadership. The check now has its own thread.
-- **Sites avoided a replica that had returned** when a second one failed, so one node had 12,500 of 15,000. A failover now forgets old failures.
+- **Sites avoided a replica that had returned** when a second one failed, so one node had 12,500 of 15,000. A failover now forgets old failures, [unless it continues a series](../../bugs/fixed/cluster/bug-unready-shards-trap-sites.md).
 
 ## What stands in the way
 

@@ -228,7 +228,7 @@ impl Client {
     /// Returns true once a node other than `address` has answered a series of pings. Nodes that rank before it and
     /// have answered none are demoted, so that the failover does not wait for a second unreachable node.
     async fn compare_other_nodes(&self, address: &str) -> bool {
-        self.forget_old_failures();
+        self.forget_old_failures(address, Instant::now());
         let others = self.rank_addresses().into_iter().filter(|other| other != address);
         let others = &Vec::from_iter(others.map(|other| (other, AtomicBool::new(false))));
         let send_pings = |index: usize| async move {

@@ -262,7 +262,7 @@ impl Client {
                     }
                 };
                 tracing::debug!(address, cause, "request failed");
-                self.forget_old_failures();
+                self.forget_old_failures(&address, start);
                 self.demote_node(&address);
                 causes.insert(address, FailureCause { message: cause, is_invalid_blob });
             }

@@ -6,6 +6,7 @@ use std::sync::MutexGuard;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use reqwest::Method;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{CONNECT_TIMEOUT, Client, DEMOTION_DURATION};
@@ -73,13 +74,22 @@ impl Client {
         }
     }
 
-    /// A site that must leave its node treats the other nodes as equal, unless they have only just failed too. Otherwise
-    /// all sites would avoid one that has returned, and crowd onto the rest.
-    pub(super) fn forget_old_failures(&self) {
-        self.lock_failure_times().retain(|_, time| !self.is_multiplexed() || time.elapsed() < RECENT_FAILURE_AGE);
+    /// A site that must leave the node at `address`, after an attempt that began at `start`, treats the other nodes as
+    /// equal. Otherwise all sites would avoid one that has returned, and crowd onto the rest.
+    ///
+    /// A series of failures forgets nothing, and a replica's failure no shard's. Shards rank first, so the site would
+    /// otherwise keep returning to failed ones.
+    pub(super) fn forget_old_failures(&self, address: &str, start: Instant) {
+        let mut failed_at = self.lock_failure_times();
+        if !self.is_multiplexed() || failed_at.values().any(|&time| start - time < RECENT_FAILURE_AGE) {
+            return;
+        }
+        let shard_addresses = self.shard_addresses.lock().expect("lock is not poisoned");
+        let is_shard = |address: &str| shard_addresses.iter().any(|shard| shard == address);
+        failed_at.retain(|other, _| is_shard(other) && !is_shard(address));
     }
 
-    /// Ends a demotion only after the node has answered a ping, so that no round waits for sites that return to a dead
+    /// Ends a demotion only when the node is ready, so that no round waits for sites that return to a dead or isolated
     /// node. The random delay keeps its sites from returning at once.
     pub(super) fn probe_demoted_nodes(&self) {
         let addresses = self.credentials.get_replica_addresses();
@@ -89,7 +99,9 @@ impl Client {
                 *failed_at = Instant::now();
                 let (client, address) = (self.clone(), address.clone());
                 tokio::spawn(async move {
-                    if timeout(CONNECT_TIMEOUT, client.send_ping(&address)).await == Ok(true) {
+                    let reply =
+                        timeout(CONNECT_TIMEOUT, client.build_request(Method::GET, &address, "/v1/ready").send());
+                    if reply.await.is_ok_and(|reply| reply.is_ok_and(|reply| !reply.status().is_server_error())) {
                         client.lock_failure_times().remove(&address);
                     }
                     client.close_spare_connections();
@@ -103,15 +115,44 @@ impl Client {
 mod tests {
     use super::*;
     use crate::ClientOptions;
+    use crate::client::Failure;
     use crate::pki::{Authority, Identity, Role};
+
+    fn create_client(directory: &std::path::Path, addresses: &[String]) -> Client {
+        let (authority, identity) = (Authority::generate_self_signed().unwrap(), Identity::new(Role::Site, "north"));
+        let credentials = authority.issue_credentials(directory, &identity, addresses, Duration::from_hours(1));
+        let client = Client::new(credentials.unwrap(), ClientOptions::default()).unwrap();
+        client.active_site_count.store(MIN_MULTIPLEXED_SITE_COUNT, Ordering::Relaxed);
+        client
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn site_stays_with_the_replicas_after_every_shard_has_failed_slowly() {
+        let addresses = Vec::from_iter((1..=6).map(|port| format!("127.0.0.1:{port}")));
+        let (directory, shards) = (tempfile::tempdir().unwrap(), &addresses[..3]);
+        let client = create_client(directory.path(), &addresses);
+        *client.shard_addresses.lock().unwrap() = shards.to_vec();
+        let measure_call = async |failed_addresses: &[String]| {
+            let start = Instant::now();
+            let attempt = async |address| {
+                if !failed_addresses.contains(&address) {
+                    return Ok(());
+                }
+                tokio::time::sleep(Duration::from_secs(10)).await;
+                Err(Failure::Transient(address))
+            };
+            client.run_with_failover(attempt).await.unwrap();
+            start.elapsed().as_secs()
+        };
+        assert_eq!([measure_call(shards).await, measure_call(shards).await], [30, 0]);
+        tokio::time::sleep(2 * RECENT_FAILURE_AGE).await;
+        assert_eq!(measure_call(&[shards, &client.rank_addresses()[..1]].concat()).await, 10);
+    }
 
     #[tokio::test]
     async fn removed_node_is_not_probed() {
         let (directory, addresses) = (tempfile::tempdir().unwrap(), ["127.0.0.1:1".to_owned()]);
-        let (authority, identity) = (Authority::generate_self_signed().unwrap(), Identity::new(Role::Site, "north"));
-        let credentials = authority.issue_credentials(directory.path(), &identity, &addresses, Duration::from_hours(1));
-        let client = Client::new(credentials.unwrap(), ClientOptions::default()).unwrap();
-        client.active_site_count.store(MIN_MULTIPLEXED_SITE_COUNT, Ordering::Relaxed);
+        let client = create_client(directory.path(), &addresses);
         client.demote_node(&addresses[0]);
         client.demote_node("127.0.0.1:2");
         client.probe_demoted_nodes();

@@ -1,0 +1,12 @@
+# A large fleet's sites kept returning to shards that could not serve them
+
+Case: `unready-shards-trap-sites`. **Found by** a tester of the core. With 1,050 sites, three shards that the leader or the sites could not reach stalled the rounds, although the replicas were healthy.
+
+**Cause.** Each failover forgot the failures that were over 15 s old, and shards rank first. Three slow failures take longer than that, so the first shard was preferred again before the site had used a replica for long.
+A demotion also ended when the node answered a ping, which a shard without a leader does.
+
+**Fix.** Only the first failure of a series forgets old ones, and a replica's failure forgets no shard's. A demotion ends when the node is ready. See [the design](../../../decisions/cluster/overload.md).
+
+**Test.** `site_stays_with_the_replicas_after_every_shard_has_failed_slowly`.
+
+**Cost.** During a series of failures, a site can avoid a node that has returned until its next probe, for up to 90 s.
