@@ -13,8 +13,17 @@ use tokio_util::sync::CancellationToken;
 /// The percentage of the descriptors in use by sites from which a node takes no sites from a slower one.
 const NEARLY_FULL_PERCENT: u64 = 75;
 
+/// A node's files and peers need a number of descriptors that does not shrink with its limit. So each reserve is at
+/// least its percentage of this limit.
+const MIN_RESERVE_BASE: u64 = 1280;
+
 pub fn compute_descriptor_limit(percent: u64) -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_mul(percent) / 100
+    scale_descriptor_limit(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX), percent)
+}
+
+fn scale_descriptor_limit(limit: u64, percent: u64) -> u64 {
+    let reserve = limit.max(MIN_RESERVE_BASE).saturating_mul(100 - percent) / 100;
+    limit.saturating_sub(reserve).max(limit.saturating_mul(percent) / 200)
 }
 
 /// The sites' connections by their sequence numbers. Clones share them.
@@ -53,5 +62,17 @@ impl SiteTurns {
 impl Drop for SiteTurn {
     fn drop(&mut self) {
         self.turns.0.lock().1.remove(&self.sequence_number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn low_limit_keeps_the_reserves_for_files_and_peers() {
+        for (limit, expected) in [(330, [266, 177]), (1024, [960, 871]), (20_000, [19_000, 17_600])] {
+            assert_eq!([95, 88].map(|percent| scale_descriptor_limit(limit, percent)), expected);
+        }
     }
 }
