@@ -187,3 +187,13 @@ fn command_links_its_temporary_file_into_an_allowed_path() {
     let score = run_script(directory.path(), &script, &[cache_path]);
     assert_eq!(score, 1.0, "the command cannot link a file into its allowed path");
 }
+
+#[test]
+fn command_with_an_allowed_path_cannot_change_the_mode_of_the_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let [data_directory, cache] = ["data", "cache"].map(|name| directory.path().join(name));
+    [&data_directory, &cache].into_iter().try_for_each(fs::create_dir).unwrap();
+    fs::set_permissions(&data_directory, Permissions::from_mode(0o700)).unwrap();
+    run_script(directory.path(), "chmod 755 ../../..; echo 1", &[cache.to_str().unwrap()]);
+    assert_eq!(data_directory.metadata().unwrap().mode() & 0o777, 0o700);
+}
