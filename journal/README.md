@@ -196,10 +196,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
-- [slow-site-not-merged-once](bugs/open/bug-slow-site-not-merged-once.md): Above 125 sites, one slow site is often never merged
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
-- [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants may save less over a year than with release 0.3.0 (open)
 
 ## Fixed bugs: cluster
@@ -263,6 +261,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [delayed-totals-outlast-consent](bugs/fixed/cluster/bug-delayed-totals-outlast-consent.md): A delayed request stored a site's totals after their deletion
 - [deleted-archive-copy-blocks-abandon](bugs/fixed/cluster/bug-deleted-archive-copy-blocks-abandon.md): A deleted copy of the archive blocked `recover --abandon`
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
+- [descriptor-reserve-too-small](bugs/fixed/cluster/bug-descriptor-reserve-too-small.md): At a low limit on open files, the sites' connections left none for blobs and Raft
 - [detach-after-recovery-loses-models](bugs/fixed/cluster/bug-detach-after-recovery-loses-models.md): A detachment discarded the only copy of most models
 - [detached-archive-loses-models](bugs/fixed/cluster/bug-detached-archive-loses-models.md): A recovery from a detached archive wrote no model
 - [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
@@ -496,6 +495,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
 - [slow-site-lengthens-night](bugs/fixed/cluster/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (bounded by the finish-by time)
 - [slow-site-never-merged](bugs/fixed/cluster/bug-slow-site-never-merged.md): A live slow site was merged in no round, although the operator had raised `--straggler-cap`
+- [slow-site-not-merged-once](bugs/fixed/cluster/bug-slow-site-not-merged-once.md): A site on a slow link was often never merged
 - [sole-replica-waits-for-removed-replicas](bugs/fixed/cluster/bug-sole-replica-waits-for-removed-replicas.md): The last replica waited for the removed ones
 - [stale-archive-ignores-surviving-replica](bugs/fixed/cluster/bug-stale-archive-ignores-surviving-replica.md): A recovery from a stale archive ignored a surviving replica
 - [stale-archive-reuses-version-number](bugs/fixed/cluster/bug-stale-archive-reuses-version-number.md): A recovery from a stale archive gave a version number a second hash
@@ -530,6 +530,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unread-replies-block-other-sites](bugs/fixed/cluster/bug-unread-replies-block-other-sites.md): One site's unread replies kept other sites out of every run
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced
 - [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads
+- [unready-shards-trap-sites](bugs/fixed/cluster/bug-unready-shards-trap-sites.md): A large fleet's sites kept returning to shards that could not serve them
 - [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost
 - [unscorable-policy-fails-every-run](bugs/fixed/cluster/bug-unscorable-policy-fails-every-run.md): A latest policy without a score failed every run
 - [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
@@ -544,6 +545,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [upload-on-unreachable-replica-is-lost](bugs/fixed/cluster/bug-upload-on-unreachable-replica-is-lost.md): An upload was rejected as lost although an unreachable replica had it
 - [verify-accepts-damaged-backup-header](bugs/fixed/cluster/bug-verify-accepts-damaged-backup-header.md): `--verify` passed for a backup that `recover` refused
 - [waiver-with-old-disk](bugs/fixed/cluster/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk
+- [weakened-tests](bugs/fixed/cluster/bug-weakened-tests.md): Tests that were weakened after a failure
 - [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round
 - [withdrawal-ignored-during-restore](bugs/fixed/cluster/bug-withdrawal-ignored-during-restore.md): A connected site ignored a withdrawal while a restore waited
 - [withdrawal-refused-during-restore](bugs/fixed/cluster/bug-withdrawal-refused-during-restore.md): `releases withdraw` was refused during a restore

@@ -5,8 +5,6 @@ import ssl
 from pathlib import Path
 from typing import Any
 
-from open_bugs import assert_bug_is_fixed, expect_open_bug
-
 from tools.fault_test.api import Client, Reply
 from tools.fault_test.history import Json, Recorder
 
@@ -25,13 +23,12 @@ class OverloadedClient(Client):
         if path.endswith("/transfer"):
             return Reply(200, {"received_bytes": self.received_bytes})
         self.attempt_count += 1
-        assert_bug_is_fixed(self.attempt_count <= MAX_ATTEMPT_COUNT, f"the upload stays at byte {self.received_bytes}")
+        assert self.attempt_count <= MAX_ATTEMPT_COUNT, f"the upload stays at byte {self.received_bytes}"
         assert query["offset"] <= self.received_bytes
         self.received_bytes = min(query["offset"] + BYTES_PER_TIMEOUT, UPLOAD_BYTES)
         return Reply(200 if self.received_bytes == UPLOAD_BYTES else 0)
 
 
-@expect_open_bug("weakened-tests")
 def test_client_completes_an_upload_that_takes_longer_than_its_timeout(tmp_path: Path) -> None:
     async def send_upload(recorder: Recorder) -> Reply:
         client = OverloadedClient("north", ssl.create_default_context(), {"a": "node.invalid"}, recorder)

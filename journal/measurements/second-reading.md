@@ -50,7 +50,7 @@ The four present tests remain.
 | `one_or_all_remaining_replicas_restart_…`, `restore_replaces_the_state_…`, the cluster tests | 1 s for all; one refusal text; no limit on parallel tests | 1 s for silent replicas; two texts; 8 at a time | [Load](../bugs/fixed/cluster/bug-exclusion-test-under-load.md), [overload](../bugs/fixed/cluster/bug-tests-under-overload.md) | The results that they require are the same |
 | `test_restore_keeps_a_later_revocation_…` | No wait | Waits until sites hold the model | Its comment | A lost model has its own test |
 | Fault test: `run` | Every kill needs a recovery | `--power-loss 0.5` | docs/fault-testing.md | CI's old campaigns keep 1.0. Use `--power-loss 1` to repeat a run of 0.2.0 |
-| Fault test: clients | Any node; no revision | They fail over after a timeout, and send `Pessimist-Revision` | [J38](../bugs/open/bug-weakened-tests.md), [J40](../bugs/fixed/cluster/bug-late-operator-request.md) | Requests stay pending at the hung node, and two workarounds are gone |
+| Fault test: clients | Any node; no revision | They fail over after a timeout, and send `Pessimist-Revision` | [J38](../bugs/fixed/cluster/bug-weakened-tests.md), [J40](../bugs/fixed/cluster/bug-late-operator-request.md) | Requests stay pending at the hung node, and two workarounds are gone |
 | Checker: uploads after a restore | No `bytes_lost`; outcomes equal the upload lists | `bytes_lost` and bounds, where a restore may have lost the list | [restores.md](../decisions/cluster/restores.md) | A merged outcome may now not change otherwise, and a violation of the bounds is planted. None is planted for the new `bytes_lost` branch |
 | Checker: a cancelled run's release | Never | If the run had ended before the restore | Its docstring | It needs evidence of that end, and a violation is planted |
 | Checker: an old agent's upload | `malformed` is excused | `wrong_learner_version` is | None found | It applies only until the agents' upgrade |

@@ -17,6 +17,8 @@ from .history import Json, Recorder
 
 SERVER_NAME = "node.pessimist.invalid"
 REQUEST_TIMEOUT_SECONDS = 5.0
+# A repeated request's timeout grows up to this while every node times out.
+MAX_REQUEST_TIMEOUT_SECONDS = 20.0
 # The settings that a later request overwrites. Runs and releases are identified by their bodies.
 SETTING_PATH = re.compile(r"/v1/(release-hold|schedule|sites/.+/status)")
 UPLOAD_PATH = re.compile(r"/v1/sites/.+/uploads/\d+")
@@ -150,7 +152,7 @@ class Client:
     async def call_cluster(
         self, method: str, path: str, query: Json | None = None, request: Json | None = None, data: bytes | None = None
     ) -> Reply:
-        """Repeats a request on random nodes until the reply is final."""
+        """Repeats a request on random nodes until the reply is final. An interrupted upload is resumed."""
         if method == "GET" or path == "/v1/poll" or (method == "PUT" and UPLOAD_PATH.fullmatch(path)):
             self._probe_hung_nodes(method, path, query, request, data)
         headers = {}
@@ -158,11 +160,25 @@ class Client:
             revision := (await self.call_cluster("GET", "/v1/status")).body.get("revision")
         ):
             headers["Pessimist-Revision"] = revision
-        while not (
-            reply := await self.call_node(self.choose_node(), method, path, query, request, data, headers=headers)
-        ).is_final:
+        silent_nodes, timeout_seconds = set[str](), self.request_timeout_seconds
+        while True:
+            node, offset = self.choose_node(), 0
+            if query and data and node in silent_nodes and UPLOAD_PATH.fullmatch(path):
+                transfer = await self.call_node(node, "GET", f"{path}/transfer", {"hash": query["hash"]})
+                offset = transfer.body["received_bytes"] if transfer.status == 200 else 0
+            sent_query, sent_data = ({**query, "offset": offset}, data[offset:]) if query and data else (query, data)
+            reply = await self.call_node(node, method, path, sent_query, request, sent_data, timeout_seconds, headers)
+            # The node may have dropped the partial upload since it reported `offset`.
+            if reply.is_final and (reply.status == 200 or offset == 0):
+                return reply
+            if reply.status:
+                silent_nodes.discard(node)
+            else:
+                silent_nodes.add(node)
+            # Under overload, a fixed timeout would discard every handshake and request before its end.
+            if self._hung_nodes >= self.addresses.keys():
+                timeout_seconds = min(2 * timeout_seconds, MAX_REQUEST_TIMEOUT_SECONDS)
             await asyncio.sleep(self._random.uniform(0.05, 0.4))
-        return reply
 
 
 def parse_reply(status: int, content_type: str, content: bytes) -> Reply:

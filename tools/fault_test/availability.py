@@ -1,6 +1,8 @@
 """Measures how long rounds stall, although a majority is available, under a seeded schedule of faults.
 
 python -m tools.fault_test.availability --binary target/release/pessimist --fault crash --replicas 3 --seed 1
+
+With `--fault leader`, it instead impairs the leader in each way in turn, and fails after 30 s without a new version.
 """
 
 import argparse
@@ -11,13 +13,16 @@ import json
 import random
 import signal
 import statistics
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from .checker import RECOVERY_TIMEOUT_SECONDS
 from .deployment import Deployment, enrol_sites
 from .history import Json, Recorder
+from .impaired_leader import LEADER_FAULTS, UNREADY_FAULTS, impair_replica
 from .relay import list_all_flows
 from .workload import Workload
 
@@ -25,8 +30,9 @@ AGENT_NAMES = [f"agent-{index}" for index in range(4)]
 STALL_SECONDS = 5.0
 MEAN_UPTIME_SECONDS = 90
 MAX_DOWNTIME_SECONDS = 60
+LEADER_FAULT_SECONDS = RECOVERY_TIMEOUT_SECONDS + 5
 # Without a delay in the reference command, the rounds would occupy every core.
-CHECK_SCRIPT = "sleep 0.3; echo 1\n"
+CHECK_SCRIPT = 'node=${PWD%/disk/data/*}; [ ! -e "$1/broken-${node##*/}" ] && sleep 0.3 && echo 1\n'
 
 # Each element has a time in seconds, and the indexes of the replicas that are faulty from then on. The last is the end.
 Schedule = list[tuple[float, frozenset[int]]]
@@ -163,8 +169,35 @@ async def run_schedule(
     return {"rounds": sorted(first_seen.values()), "reads": read_times}
 
 
+async def measure_leader_fault(
+    deployment: Deployment, workload: Workload, fault: str, generator: random.Random
+) -> Json:
+    """Returns the longest time without a new version on the other replicas, while the fault lasts."""
+    async with asyncio.timeout(120):
+        await workload.wait_until_ready()
+        await workload.wait_for_publication()
+    await asyncio.sleep(generator.uniform(0, 1))
+    leader = deployment.replicas[(await workload.wait_for_status(lambda status: status["leader"]))["leader"]]
+    others = [name for name in deployment.replicas if name != leader.name]
+    with impair_replica(deployment, leader, fault):
+        times, next_version = [time.monotonic()], None
+        while time.monotonic() < times[0] + LEADER_FAULT_SECONDS:
+            reply = await workload.operator.call_node(generator.choice(others), "GET", "/v1/status", timeout_seconds=1)
+            if reply.status == 200 and reply.body["state"]["next_version"] != next_version:
+                times += [time.monotonic()] * (next_version is not None)
+                next_version = reply.body["state"]["next_version"]
+            await asyncio.sleep(0.1)
+        gap_seconds = max(end - start for start, end in itertools.pairwise([*times, time.monotonic()]))
+        is_ready = (await workload.operator.call_node(leader.name, "GET", "/v1/ready")).status == 204
+    if leader.has_exited():
+        leader.start_process()
+    has_passed = gap_seconds <= RECOVERY_TIMEOUT_SECONDS and not (is_ready and fault in UNREADY_FAULTS)
+    result = {"longest_gap_seconds": round(gap_seconds, 1), "version_count": len(times) - 1, "is_ready": is_ready}
+    return result | {"has_passed": has_passed}
+
+
 async def measure_availability(arguments: argparse.Namespace, directory: Path) -> Json:
-    schedule = SCHEDULES[arguments.fault](random.Random(arguments.seed), arguments.replicas, arguments.seconds)
+    generator = random.Random(arguments.seed)
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(directory / "history.jsonl.gz")))
         deployment = Deployment(arguments.binary.resolve(), directory, recorder)
@@ -182,20 +215,27 @@ async def measure_availability(arguments: argparse.Namespace, directory: Path) -
                 deployment.start_agent(name)
             await workload.start_run(round_count=10_000)
             await workload.wait_for_publication()
-        progress_times = await run_schedule(deployment, workload, arguments.fault, schedule)
+        if arguments.fault == "leader":
+            faults = [fault for fault in LEADER_FAULTS if deployment.has_archive or fault != "failing archive"]
+            results = {fault: await measure_leader_fault(deployment, workload, fault, generator) for fault in faults}
+        else:
+            schedule = SCHEDULES[arguments.fault](generator, arguments.replicas, arguments.seconds)
+            progress_times = await run_schedule(deployment, workload, arguments.fault, schedule)
+            results = {
+                kind: summarize_stalls(schedule, arguments.replicas, times) for kind, times in progress_times.items()
+            }
         async with asyncio.timeout(300):
             await workload.wait_until_ready()
             await workload.cancel_run()
             await deployment.run_operator_command("audit")
-    return {"commit_ms": commit_ms} | {
-        kind: summarize_stalls(schedule, arguments.replicas, times) for kind, times in progress_times.items()
-    }
+    has_passed = all(result.get("has_passed", True) for result in results.values())
+    return {"commit_ms": commit_ms, **results, "has_passed": has_passed}
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default="target/release/pessimist")
-    parser.add_argument("--fault", choices=SCHEDULES, default="crash")
+    parser.add_argument("--fault", choices=[*SCHEDULES, "leader"], default="crash")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=900)
@@ -205,8 +245,10 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = (arguments.directory or Path(temporary_directory, "cluster")).resolve()
         directory.mkdir(parents=True)
-        print(json.dumps(asyncio.run(measure_availability(arguments, directory))))
+        result = asyncio.run(measure_availability(arguments, directory))
+    print(json.dumps(result))
+    return int(not result["has_passed"])
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

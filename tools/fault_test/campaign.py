@@ -21,6 +21,7 @@ from .injector import Injector, UnmetExpectation
 from .membership import MEMBERSHIP_SCENARIOS, revoke_operator_key
 from .mistakes import MISTAKE_SCENARIOS
 from .operations import OPERATION_SCENARIOS, count_upload_copies
+from .overload import OVERLOAD_SCENARIOS
 from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
 from .runtime_record import RECORD_SCENARIOS
@@ -53,6 +54,7 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     MISTAKE_SCENARIOS,
     WRITE_ERROR_SCENARIOS,
     ARCHIVE_SCENARIOS,
+    OVERLOAD_SCENARIOS,
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
 ARCHIVE_FAULT_NAMES = {*ARCHIVE_SCENARIOS, "restart_beside_silent_replica"}

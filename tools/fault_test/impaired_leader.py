@@ -1,11 +1,49 @@
 """Faults that keep a leader from driving rounds, while its Raft heartbeats continue."""
 
-from .deployment import RELAY_PORT
+import contextlib
+from collections.abc import Iterator
+
+from .deployment import RELAY_PORT, Deployment
 from .health import expect_problems
 from .injector import Injector
 from .operations import expect_new_round_published
+from .processes import Replica
 from .relay import list_all_flows, list_flows
 from .scenarios import Scenario, list_names
+
+# The ports of a link fault: both, the API's or Raft's.
+BLOCKED_PORTS = {"links": None, "API link": RELAY_PORT, "Raft link": RELAY_PORT + 1}
+LEADER_FAULTS = [
+    *(f"{direction} {links}" for direction in ("inbound", "outbound") for links in BLOCKED_PORTS),
+    *("full disk", "stalled disk", "failing disk", "failing archive", "failing check"),
+]
+# With these, the node can commit nothing, so it must not be ready.
+UNREADY_FAULTS = {fault for fault in LEADER_FAULTS if fault.endswith(("links", "Raft link", "disk"))}
+
+
+@contextlib.contextmanager
+def impair_replica(deployment: Deployment, replica: Replica, fault: str) -> Iterator[None]:
+    """`fault` is one of `LEADER_FAULTS`. A link fault holds back the requests on the connections of one direction."""
+    direction, _, links = fault.partition(" ")
+    with contextlib.ExitStack() as stack:
+        if links in BLOCKED_PORTS:
+            sides = [name for name in deployment.replicas if name != replica.name], [replica.name]
+            sources, destinations = sides if direction == "inbound" else reversed(sides)
+            deployment.network.block_flows(list_flows(sources, destinations, "request"), BLOCKED_PORTS[links])
+            stack.callback(deployment.network.heal_partition, True)
+        elif fault == "full disk":
+            replica.fill_disk(0)
+            stack.callback(replica.free_disk)
+        else:
+            flag_path = {
+                "stalled disk": replica.directory / "fsync-stalls",
+                "failing disk": replica.fsync_failure_path,
+                "failing archive": replica.directory / "failing-archive",
+                "failing check": deployment.control_directory / f"broken-{replica.name}",
+            }[fault]
+            flag_path.symlink_to(deployment.archive_directory)
+            stack.callback(flag_path.unlink)
+        yield
 
 
 async def cut_api_links(injector: Injector) -> None:

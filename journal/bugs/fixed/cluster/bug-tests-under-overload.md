@@ -10,4 +10,4 @@
   as part of a running majority, and the test accepts that refusal too.
 
 Two fault campaigns also missed their limits at the peak: rounds took 2 to 10 s, and a replica lost its lease. Their limits stay; see J44 in
-[bug-weakened-tests.md](../../open/bug-weakened-tests.md).
+[bug-weakened-tests.md](bug-weakened-tests.md).

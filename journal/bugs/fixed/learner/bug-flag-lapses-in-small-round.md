@@ -1,6 +1,6 @@
 # A flagged site was merged in a round that missed another site
 
-Case: `flag-lapses-in-small-round`. **Found by** a developer who replaced [a weakened test](../../open/bug-weakened-tests.md) (J42).
+Case: `flag-lapses-in-small-round`. **Found by** a developer who replaced [a weakened test](../cluster/bug-weakened-tests.md) (J42).
 
 **Symptom.** In a fleet of three, a site with a wrong unit was flagged in most rounds. In a round that missed one honest site, it got half
 of the weight, and the dashboard stopped naming it.
