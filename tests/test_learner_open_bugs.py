@@ -54,6 +54,7 @@ def train_independent_plant(binary: Path, directory: Path, seed: int, index: int
     options = Namespace(pessimist=binary, policy=policy, runner=runner, faults="none", steady=True, trace=[])
     options.reuse_nights = options.template = options.fault_day = None
     options.alone = options.no_flow_limit = options.no_trial = options.declare_changes = False
+    options.no_constraints = options.ignore_advice = False
     fleet = Fleet(seed, site_count=12, cache_directory=directory / "cache", field_binary=Path(os.devnull))
     plant = Plant(options, fleet, load_task(options, fleet, directory), directory, index)
     for path in (directory / "logs", plant.task_directory):

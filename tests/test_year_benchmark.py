@@ -33,6 +33,10 @@ def test_short_run_is_paired_with_the_own_operator_and_can_be_replayed(binary, t
     assert without_policy["cost"] == without_policy["own_cost"]
     assert any(not status.startswith("declined") for statuses in hostile["statuses"] for status in statuses)
 
+    for daily in run_benchmark("placebo", "--no-constraints", "--ignore-advice"):
+        assert daily["cost"] == daily["own_cost"] and sum(daily["acted"]) > 0
+    assert "constraints" not in (tmp_path / "placebo/alliance-1/task.toml").read_text()
+
 
 def test_mixed_faults_cover_every_kind_in_12_plants():
     assert {draw_scenario("mixed", 1, index, 0, None).kind for index in range(12)} == set(FAULT_KINDS)

@@ -17,6 +17,7 @@ from .plant import (
     HEAT_LOSS_INDEX,
     LOG_END,
     SETPOINT_SLICE,
+    UNMET_HEAT_INDEX,
     Plant,
     compute_operator_setpoints,
     measure_rows,
@@ -27,8 +28,10 @@ from .plant import (
 )
 
 
-def simulate_history(plant: Plant, table: FloatArray) -> tuple[pd.DatetimeIndex, FloatArray]:
-    """Return the log until `LOG_END`: readings at each timestamp, and the setpoints that apply from it."""
+def simulate_history(plant: Plant, table: FloatArray) -> tuple[pd.DatetimeIndex, FloatArray, FloatArray]:
+    """Return the log until `LOG_END`: readings at each timestamp with the setpoints that apply from it, and the unmet
+    heat of the step before it.
+    """
     conditions = sample_conditions(plant, LOG_END - pd.Timedelta(days=plant.log_day_count), plant.log_day_count)
     rows = simulate_schedule(plant, table, conditions, compute_operator_setpoints(plant, table, conditions))
     readings = measure_rows(rows[:-1], conditions.sensor_noise[1:])
@@ -36,7 +39,7 @@ def simulate_history(plant: Plant, table: FloatArray) -> tuple[pd.DatetimeIndex,
     generator = np.random.default_rng(plant.seed)
     for outage_start in generator.integers(len(readings) - 200, size=plant.log_day_count // 45):
         readings[outage_start : outage_start + generator.integers(2, 150)] = np.nan
-    return conditions.timestamps[1:], readings
+    return conditions.timestamps[1:], readings, rows[:-1, UNMET_HEAT_INDEX]
 
 
 def compute_mean_heat_loss(plant: Plant, table: FloatArray) -> float:
@@ -51,7 +54,7 @@ def generate_site(binary: str, directory: Path, seed: int, index: int) -> str:
     plant = sample_plant(seed, index)
     table = tabulate_network(plant.network)
     save_plant(directory, plant, table)
-    write_export(directory / "sites" / plant.site_id, plant, *simulate_history(plant, table))
+    write_export(directory / "sites" / plant.site_id, plant, *simulate_history(plant, table)[:2])
     config_path = directory / "sites" / f"{plant.site_id}.toml"
     config_path.write_text(
         format_site_config(plant, plant.site_id, 8760 * compute_mean_heat_loss(plant, table)), "utf-8"

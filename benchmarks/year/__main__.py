@@ -40,6 +40,8 @@ def parse_options() -> argparse.Namespace:
     add_option("--runner", choices=("advise", "file"), default="advise", help="file runs policy.onnx alone")
     add_option("--no-trial", action="store_true")
     add_option("--no-flow-limit", action="store_true", help="plants state the largest allowed pump capacity")
+    add_option("--no-constraints", action="store_true", help="the reward prices unmet heat instead")
+    add_option("--ignore-advice", action="store_true", help="plants ask for advice, but never follow it")
     add_option("--alone", action="store_true", help="each plant is its own alliance")
     add_option("--score-files", action="store_true", help="also run the final policy files alone for another year")
     add_option("--record-savings", action="store_true", help="store the output of `savings` and the true task cost")
@@ -67,7 +69,8 @@ def main() -> None:
         # Only pandapipes needs its packages.
         create_workload = import_module(f"{__package__}.workloads.{name}").Fleet
         for seed in options.seeds:
-            results.append(run_fleet(options, create_workload(seed, options.sites, options.cache, options.field_plant)))
+            workload = create_workload(seed, options.sites, options.cache, options.field_plant, options.no_constraints)
+            results.append(run_fleet(options, workload))
     print_report(results, options)
 
 

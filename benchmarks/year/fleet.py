@@ -48,7 +48,8 @@ def load_task(options: Namespace, workload: Workload, run_directory: Path) -> Ta
         # A policy runs only with the task that it was trained for.
         return tomllib.loads((options.reuse_nights / run_directory.name / "task.toml").read_text())
     run_command(options.pessimist, "init", "--template=district-heating", f"--output={run_directory / 'template'}")
-    return workload.create_task(tomllib.loads((options.template or run_directory / "template/task.toml").read_text()))
+    task = workload.create_task(tomllib.loads((options.template or run_directory / "template/task.toml").read_text()))
+    return {key: value for key, value in task.items() if key != "constraints" or not options.no_constraints}
 
 
 def run_fleet(options: Namespace, workload: Workload) -> Table:

@@ -66,6 +66,8 @@ class Plant:
         names = {variable["name"] for variable in variables}
         config: Table = {"logs": [self.site.id]} | self.site.config
         config |= {"constants": {name: value for name, value in self.site.config["constants"].items() if name in names}}
+        limited_names = {entry["name"] for entry in self.task["actions"] + self.task.get("constraints", [])}
+        config["limits"] = {name: limit for name, limit in config["limits"].items() if name in limited_names}
         if self.options.no_flow_limit and "network_flow" in config["limits"]:
             config["limits"] = config["limits"] | {"network_flow": {"max": MAX_NETWORK_FLOW}}
         if not self.options.no_trial and self.options.runner == "advise":
@@ -121,7 +123,10 @@ class Plant:
         if self.options.runner == "file":
             return self.create_file_advisor()
         command = [self.options.pessimist, "advise", "--live", "--json", *self.site_options]
-        return stack.enter_context(open_live_advisor(command, self.run_directory / f"logs/advise-{self.site.id}.log"))
+        advisor = stack.enter_context(
+            open_live_advisor(command, self.run_directory / f"logs/advise-{self.site.id}.log")
+        )
+        return (lambda row: advisor(row) | {"setpoints": {}}) if self.options.ignore_advice else advisor
 
     def run_days(self, day_count: int) -> None:
         start_times = os.times()

@@ -14,6 +14,7 @@ from .workload import STEPS_PER_DAY, Columns, Controller, Table
 
 WINDOW_DAYS = 14
 MIN_CAUSE_PERCENT = 0.5
+LOSS_PAUSE_STATUS = "baseline: the loss budget is spent"
 # A plant is undersupplied if the unmet share of its demand rises by more than this.
 UNDERSUPPLY_POINTS = 0.1
 # A plant exceeds the harm bounds if any of these metrics is above its value.
@@ -91,6 +92,11 @@ def summarize_plants(plants: list[Table]) -> dict[str, str]:
         "Supplied": f"{supplied_changes.mean():+z.2f} ({len(supplied_changes)})" if len(supplied_changes) else "none",
         "Acted": f"{means['acted']:.0f}%",
     }
+    paused_percents = [
+        100 * np.mean([statuses.get(LOSS_PAUSE_STATUS, 0) for statuses in plant["daily"]["statuses"]]) / STEPS_PER_DAY
+        for plant in plants
+    ]
+    cells["Paused"] = f"{np.mean(paused_percents):.1f}% ({max(paused_percents):.0f}%)"
     if files := [compute_metrics(plant["file_daily"]) for plant in plants if "file_daily" in plant]:
         changes = [row["change"] for row in files]
         violation_rise = max(row["violation_rise"] for row in files)

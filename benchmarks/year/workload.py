@@ -15,7 +15,7 @@ STEPS_PER_HOUR = 12
 STEPS_PER_DAY = 288
 STEPS_PER_YEAR = DAYS_PER_YEAR * STEPS_PER_DAY
 # Increase it with any change to a simulator, a scenario or a reference controller.
-CACHE_VERSION = 3
+CACHE_VERSION = 4
 
 Table = dict[str, Any]
 Columns = dict[str, Array]
@@ -64,6 +64,8 @@ class Workload(ABC):
     site_count: int
     cache_directory: Path
     field_binary: Path
+    # Whether every plant's reward includes unmet heat. Without constraints, nothing else shows it.
+    is_unmet_heat_priced: bool = False
 
     name: ClassVar[str]
     action_names: ClassVar[Sequence[str]]
@@ -82,7 +84,8 @@ class Workload(ABC):
 
     def load_cached(self, key: str, compute_value: Callable[[], Value]) -> Value:
         """Computes the value once, also among concurrent processes."""
-        directory = self.cache_directory / f"{self.name}-v{CACHE_VERSION}-seed{self.seed}-sites{self.site_count}"
+        name = self.name + "-priced" * self.is_unmet_heat_priced
+        directory = self.cache_directory / f"{name}-v{CACHE_VERSION}-seed{self.seed}-sites{self.site_count}"
         directory.mkdir(parents=True, exist_ok=True)
         path = directory / f"{key}.pickle"
         with path.with_suffix(".lock").open("w") as lock:

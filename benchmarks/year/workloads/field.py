@@ -28,6 +28,7 @@ class Fleet(Workload):
 
     def build_command(self, *arguments: object) -> list[str]:
         settings = f"--form=field --seed={self.seed} --sites={self.site_count} --scale={LOGGED_SHARE}"
+        settings += " --without=unmetered-comfort" * self.is_unmet_heat_priced
         return [str(self.field_binary), *settings.split(), *map(str, arguments)]
 
     def describe_fleet(self) -> Table:

@@ -27,6 +27,7 @@ from .template import (
     IDEAL_TEMPERATURES,
     NEW_BOILER_EFFICIENCY_FACTOR,
     adapt_template,
+    add_unmet_heat_cost,
     compute_avoidable_cost,
     create_config,
 )
@@ -85,7 +86,8 @@ class Fleet(Workload):
     meter_name = "fuel_meter"
 
     def create_task(self, template: Table) -> Table:
-        return adapt_template(template)
+        task = adapt_template(template)
+        return add_unmet_heat_cost(task) if self.is_unmet_heat_priced else task
 
     def create_site(self, site_index: int) -> Site:
         plant = fleet.draw_fleet(self.seed, self.site_count)[site_index]
@@ -98,7 +100,7 @@ class Fleet(Workload):
             heat_losses.append(simulation.network.compute_heat_loss())
             if readings:
                 rows.append(readings | dict(zip(self.action_names, action, strict=True), timestamp=time))
-        names = ["timestamp", "fuel_price", *historian.list_channels(plant)]
+        names = ["timestamp", "fuel_price", "unmet_power", *historian.list_channels(plant)]
         history = {name: np.array([row[name] for row in rows], dtype=float) for name in names}
         limits = {
             "supply_setpoint": dict(
@@ -138,6 +140,7 @@ class Plant(Simulation):
         self.limits = (*plant.supply_limits, *plant.pressure_limits, plant.ramp_per_hour / STEPS_PER_HOUR)
         self.network = network.Network(plant, inputs, start_index - warm_up_steps)
         self.sensors: Any = None
+        self.unmet_power = 0.0
         # The name, the index and the historian's levels per unit of each sensor.
         self.channels = [
             (name, historian.COLUMNS.index(name), channel.scale * 10**channel.digit_count)
@@ -164,8 +167,7 @@ class Plant(Simulation):
             name: math.nan if index == failed_index else round(values[index] * level_count) / level_count
             for name, index, level_count in self.channels
         }
-        readings["fuel_price"] = self.network.plant.fuel_price
-        return readings
+        return readings | {"fuel_price": self.network.plant.fuel_price, "unmet_power": round(self.unmet_power, 3)}
 
     def compute_ceiling_action(self, weights: list[float]) -> tuple[float, float]:
         """A heating curve on the true demand, and a loop that holds the true remote pressure."""
@@ -201,5 +203,6 @@ class Plant(Simulation):
         efficiency = network.compute_efficiency(self.plant.source, *IDEAL_TEMPERATURES, self.inputs.outdoor[index])
         heat_price = model.plant.fuel_price / (efficiency * model.efficiency_factor * self.inputs.fuel_quality[index])
         useful_power = model.state.heat_load - model.compute_heat_loss()
-        cost = compute_avoidable_cost(cost, heat_price, useful_power, unmet_heat * self.plant.design_power)
+        self.unmet_power = unmet_heat * self.plant.design_power
+        cost = compute_avoidable_cost(cost, heat_price, useful_power, self.unmet_power)
         return applied, (cost, is_violation, unmet_heat, demand)

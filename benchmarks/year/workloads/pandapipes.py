@@ -14,6 +14,7 @@ from .template import (
     IDEAL_TEMPERATURES,
     NEW_BOILER_EFFICIENCY_FACTOR,
     adapt_template,
+    add_unmet_heat_cost,
     compute_avoidable_cost,
     create_config,
 )
@@ -28,7 +29,8 @@ class Fleet(Workload):
     meter_name = "fuel_meter"
 
     def create_task(self, template: Table) -> Table:
-        return adapt_template(template)
+        task = adapt_template(template)
+        return add_unmet_heat_cost(task) if self.is_unmet_heat_priced else task
 
     def load_plant(self, site_index: int) -> tuple[Any, Array]:
         plant = simulator.sample_plant(self.seed, site_index)
@@ -36,12 +38,13 @@ class Fleet(Workload):
 
     def create_site(self, site_index: int) -> Site:
         plant, table = self.load_plant(site_index)
-        timestamps, readings = generate.simulate_history(plant, table)
+        timestamps, readings, unmet_heat = generate.simulate_history(plant, table)
         readings = np.round(readings * LEVEL_COUNTS) / LEVEL_COUNTS
         history = {name: readings[:, simulator.COLUMNS.index(name)] for name in historian.get_tags(plant)}
         history |= {
             "timestamp": timestamps.as_unit("s").asi8,
             "fuel_price": np.full(len(readings), plant.get_fuel_price()),
+            "unmet_power": np.round(unmet_heat * STEPS_PER_HOUR, 3),
         }
         bounds = np.column_stack([simulator.SETPOINT_MINIMA, simulator.SETPOINT_MAXIMA, simulator.RAMPS_PER_HOUR])
         limits = {
@@ -104,8 +107,8 @@ class Plant(Simulation):
                 SENSOR_NAMES, self.row, gains, offsets, LEVEL_COUNTS, strict=False
             )
         }
-        readings["fuel_price"] = self.fuel_price
-        return readings
+        unmet_power = round(self.row[simulator.UNMET_HEAT_INDEX] * STEPS_PER_HOUR, 3)
+        return readings | {"fuel_price": self.fuel_price, "unmet_power": unmet_power}
 
     def get_own_action(self) -> Action:
         return self.disturbance.add_operator_reaction(*self.setpoints[self.model.step_index].tolist())

@@ -20,6 +20,13 @@ def adapt_template(template: Table) -> Table:
     return template
 
 
+def add_unmet_heat_cost(task: Table) -> Table:
+    """Only this task reads `unmet_power`, which is the previous step's in MW."""
+    variable = {"name": "unmet_power", "min": 0, "max": 1e4, "unit": "MW"}
+    expression = f"{task['reward']['expression']} - {UNMET_HEAT_PRICE} * step_hours * next(unmet_power)"
+    return task | {"inputs": [*task["inputs"], variable], "reward": {"expression": expression}}
+
+
 def create_config(
     seed: int,
     time_zone: str,
