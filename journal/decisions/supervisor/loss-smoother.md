@@ -42,7 +42,7 @@ Advised rows gain little, and would let the reference learn a harm, so they stay
 
 [The year benchmark](../../measurements/year-against-release-0-3-0.md) has the results. An independent simulator found two cases that remain. An unlogged price that is drawn daily from 0.7 to 1.3 paused
 advice that saves 3% in 45% of the steps on one seed, and 1% on another. A harm that outlasts `settling_hours` raises the baseline blocks' cost too: fouling with a time constant of two days lost 9.6% in 70 days.
-Both were measured before the last corrections.
+Both were measured before the last corrections, and the second has since got [its own estimate](lasting-cost.md).
 
 A journal from an earlier copy of the site's directory cannot be recognized at the site. A plant that was off for a week, and one whose week of advice was rolled back, leave the same files and send the same next row.
 Only a count of steps at the cluster could tell them apart, which is not built.

@@ -10,6 +10,7 @@ use std::f64::consts::TAU;
 use serde::{Deserialize, Serialize};
 
 use super::debts::{Charge, Debts, FORTNIGHT_CAPACITY, YEARLY_CAPACITY, YEARLY_REFILL_RATE};
+use super::lasting_cost::{LastingCostTest, SLOW, TIME_CONSTANT_BLOCKS};
 use super::smoother::{self, Sample, Smoother};
 use super::{AccountParameters, Reward};
 use crate::calibration::Residual;
@@ -76,6 +77,11 @@ pub(crate) struct LossAccount {
     daily_costs: [f64; 3],
     /// A moving average of whether advice acts. It lags as the plant does.
     settled_share: f64,
+    /// The same with each of [`TIME_CONSTANT_BLOCKS`].
+    #[serde(default)]
+    lasting_shares: [f64; 2],
+    #[serde(default)]
+    lasting_cost_test: LastingCostTest,
     /// The hours for which the reference still counts as too poor to detect a loss.
     unreliable_hours: f64,
 }
@@ -147,7 +153,9 @@ impl LossAccount {
         // Until its sample ends, a step that may be a wrong reading counts only as far as it returns control.
         let reading_hours = hours * interval_step_count.max(parameters.reference.window_step_count) as f64;
         let (cost, limit) = (residual.relative_cost * hours, 2.0 * alarm_loss / reading_hours.min(1.0));
-        let step_loss = step.residual - step.predict_baseline(&baseline);
+        let step_loss = step.residual
+            - step.predict_baseline(&baseline)
+            - self.smoother.lasting_cost.get_charged_fraction() * step.exposures[SLOW];
         let loss = (step_loss / cost).clamp(-limit, limit);
         self.cumulative_loss += step_loss / self.get_price_factor();
         self.hourly_loss += hours * (loss - self.hourly_loss);
@@ -170,6 +178,7 @@ impl LossAccount {
         self.own_step_count = if is_charged { 0 } else { self.own_step_count + 1 };
         let (sample, sum) = (&mut self.next_sample, &mut self.next_charge);
         add_scaled(&mut sample.loadings, &step.loadings, 1.0);
+        add_scaled(&mut sample.exposures, &step.exposures, 1.0);
         sample.has_baseline &= reward.later_step_count + 1 < interval_step_count;
         sample.has_baseline |=
             self.own_step_count as f64 >= MIN_BASELINE_FRACTION * parameters.settling_step_count as f64;
@@ -184,6 +193,7 @@ impl LossAccount {
         if is_due && reward.later_step_count == 0 {
             self.complete_sample(parameters, step_index);
         }
+        self.lasting_cost_test.advance_time(hours / parameters.get_block_hours(), self.smoother.lasting_cost);
         self.is_loss_suspected |= is_charged && self.debts.exceeds_capacity(1.0);
         is_alarm
     }
@@ -194,6 +204,9 @@ impl LossAccount {
         let Residual { relative_loss, relative_cost, relative_prediction } = reward.residual;
         let (cost, share) = (relative_cost * parameters.get_step_hours(), f64::from(reward.was_advised));
         self.settled_share += SETTLING_FACTOR / parameters.settling_step_count as f64 * (share - self.settled_share);
+        for (mean, block_count) in self.lasting_shares.iter_mut().zip(TIME_CONSTANT_BLOCKS) {
+            *mean += parameters.compute_gain(block_count * parameters.get_block_hours()) * (share - *mean);
+        }
         let mut loadings = smoother::Vector::default();
         loadings[smoother::EFFECT] = share;
         loadings[smoother::SWITCH] = f64::from(reward.is_charged) * (share - self.settled_share);
@@ -209,7 +222,12 @@ impl LossAccount {
         for (pair, order) in loadings[smoother::DAILY..].chunks_mut(2).zip((1..).map(f64::from)) {
             pair.copy_from_slice(&<[f64; 2]>::from((order * angle).sin_cos()).map(|value| weight * value / order));
         }
-        Sample { residual: cost * relative_loss, loadings: loadings.map(|loading| cost * loading), ..Sample::default() }
+        Sample {
+            residual: cost * relative_loss,
+            loadings: loadings.map(|loading| cost * loading),
+            exposures: self.lasting_shares.map(|share| cost * share),
+            ..Sample::default()
+        }
     }
 
     /// An expected loss is charged beside the measured one, which noise may hide.
@@ -389,10 +407,12 @@ impl LossAccount {
     }
 
     /// Returns whether advice has lasted longer than any schedule allows, because no baseline block could be measured.
-    /// The log's level lasts only for the opening blocks, since the plant may have changed.
+    /// The log's level lasts only for the opening blocks, since the plant may have changed. A suspected lasting cost
+    /// also needs the own controller.
     pub fn is_baseline_overdue(&self, parameters: &AccountParameters) -> bool {
         let block_count = if self.has_measured_level { 4 * GROUP_BLOCK_COUNT - 1 } else { OPENING_BLOCK_COUNT };
         self.unmeasured_hours > block_count as f64 * parameters.get_block_hours()
+            || self.lasting_cost_test.needs_baseline()
     }
 
     pub fn get_level_measurement(&self, parameters: &AccountParameters) -> Option<LevelMeasurement> {
@@ -403,6 +423,11 @@ impl LossAccount {
     pub fn is_level_outdated(&self, parameters: &AccountParameters, other: LevelMeasurement) -> bool {
         self.measured_at < Some(other.microseconds)
             && (other.level - self.get_level(parameters)).abs() > MIN_WARNING_LOSS
+    }
+
+    /// Returns the fraction of the cost that continuous advice probably adds over days.
+    pub fn get_lasting_cost(&self) -> Option<f64> {
+        self.smoother.lasting_cost.get_probable_fraction()
     }
 
     pub fn has_samples(&self) -> bool {

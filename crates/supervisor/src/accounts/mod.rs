@@ -4,6 +4,7 @@
 mod allowances;
 mod debts;
 mod gaps;
+mod lasting_cost;
 mod loss;
 mod parameters;
 mod smoother;

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use pessimist_stats::compute_quantile;
 use serde::{Deserialize, Serialize};
 
+use super::lasting_cost::{LastingCost, LastingCostEvidence, SLOW};
 use super::parameters::ReferenceParameters;
 use crate::regression::{add_scaled, compute_dot};
 use crate::settings::HOURS_PER_DAY;
@@ -76,6 +77,9 @@ pub(super) struct Sample {
     pub has_baseline: bool,
     /// The variance of a jump of the level and, under advice, of the effect. Only a baseline block tells the two apart.
     pub jump_variance: f64,
+    /// The cost times each moving average of the advised time. See [`super::lasting_cost`].
+    #[serde(default)]
+    pub exposures: [f64; 2],
 }
 
 /// One sample's residual, less what the own controller would have had.
@@ -97,6 +101,15 @@ pub(super) struct Smoother {
     variances: Option<[f64; KIND_COUNT]>,
     /// The states of the own controller's residual, as the latest baseline block predicts them.
     pub baseline: Vector,
+    /// What `mean` would be if each of the [`Sample::exposures`] were the residual.
+    #[serde(default)]
+    exposure_means: [Vector; 2],
+    /// From the samples before the first of `samples`.
+    #[serde(default)]
+    evidence: LastingCostEvidence,
+    /// The states describe the residual without its charged fraction.
+    #[serde(default)]
+    pub lasting_cost: LastingCost,
 }
 
 /// How the states move before one sample: `offset + retention * state`, plus noise.
@@ -174,15 +187,47 @@ impl Sample {
         compute_dot(&self.loadings[LEVEL..], &states[LEVEL..])
     }
 
+    /// Returns the residual that `states` and `lasting_cost` leave to advice, plus the whole lasting cost that this
+    /// sample's advice will cause.
+    fn compute_loss(&self, states: &Vector, lasting_cost: f64) -> f64 {
+        self.residual - self.predict_baseline(states) + lasting_cost * (self.loadings[EFFECT] - self.exposures[SLOW])
+    }
+
+    /// Filters the exposures as `update` has filtered the residual less `lasting_cost`.
+    fn update_evidence(
+        &self,
+        (update, lasting_cost): (&Update, f64),
+        means: &mut [Vector; 2],
+        evidence: &mut LastingCostEvidence,
+    ) {
+        let [fast, slow] = from_fn(|index| {
+            let mean = &mut means[index];
+            *mean = from_fn(|state| update.transition.retentions[state] * mean[state]);
+            let innovation = self.exposures[index] - compute_dot(&self.loadings, mean);
+            add_scaled(mean, &update.gain, innovation);
+            innovation
+        });
+        evidence.add_sample(
+            [fast, slow, update.innovation + lasting_cost * slow],
+            update.precision,
+            self.elapsed_hours,
+        );
+    }
+
     /// One step of the Kalman filter.
-    fn update_states(&self, transition: Transition, mean: &mut Vector, covariance: &mut Matrix) -> Update {
+    fn update_states(
+        &self,
+        (transition, lasting_cost): (Transition, f64),
+        mean: &mut Vector,
+        covariance: &mut Matrix,
+    ) -> Update {
         transition.advance_mean(mean);
         transition.scale_matrix(covariance);
         (0..STATE_COUNT).for_each(|index| covariance[index][index] += transition.noise_variances[index]);
         let cross = multiply_vector(covariance, &self.loadings);
         let precision = compute_dot(&cross, &self.loadings).recip();
-        let (gain, innovation) =
-            (cross.map(|value| value * precision), self.residual - compute_dot(&self.loadings, mean));
+        let gain = cross.map(|value| value * precision);
+        let innovation = self.residual - lasting_cost * self.exposures[SLOW] - compute_dot(&self.loadings, mean);
         add_scaled(mean, &gain, innovation);
         for (row, factor) in covariance.iter_mut().zip(cross) {
             // This order of the factors keeps the matrix exactly symmetric.
@@ -197,7 +242,17 @@ impl Smoother {
     pub fn remove_expired_sample(&mut self) -> bool {
         let Some(variances) = self.variances.filter(|_| self.samples.len() > MAX_SAMPLE_COUNT) else { return false };
         let sample = self.samples.pop_front().expect("there are samples");
-        sample.update_states(Transition::new(&sample, &variances, false), &mut self.mean, &mut self.covariance);
+        let transition = Transition::new(&sample, &variances, false);
+        let update = sample.update_states(
+            (transition, self.lasting_cost.get_charged_fraction()),
+            &mut self.mean,
+            &mut self.covariance,
+        );
+        sample.update_evidence(
+            (&update, self.lasting_cost.get_charged_fraction()),
+            &mut self.exposure_means,
+            &mut self.evidence,
+        );
         true
     }
 
@@ -227,11 +282,23 @@ impl Smoother {
                 let transition = &updates[index].transition;
                 transition.advance_mean(&mut states);
                 states = from_fn(|state| states[state] + transition.noise_variances[state] * scores[index][0][state]);
-                let posterior = sample.residual - sample.predict_baseline(&states);
+                let posterior = sample.compute_loss(&states, self.lasting_cost.get_charged_fraction());
                 LossEstimate { posterior, provisional: provisional_losses[index] }
             };
-            return self.samples.iter().enumerate().map(estimate_loss).collect();
+            let estimates = self.samples.iter().enumerate().map(estimate_loss).collect();
+            self.update_lasting_cost(&updates);
+            return estimates;
         }
+    }
+
+    fn update_lasting_cost(&mut self, updates: &[Update]) {
+        let (mut means, mut evidence) = (self.exposure_means, self.evidence);
+        for (sample, update) in self.samples.iter().zip(updates) {
+            sample.update_evidence((update, self.lasting_cost.get_charged_fraction()), &mut means, &mut evidence);
+        }
+        let earlier_cost = std::mem::replace(&mut self.lasting_cost, evidence.estimate_cost());
+        let change = self.lasting_cost.get_charged_fraction() - earlier_cost.get_charged_fraction();
+        add_scaled(&mut self.mean, &self.exposure_means[SLOW], -change);
     }
 
     /// Returns the prior variances at a plant whose costs are `price_factor` times the log's.
@@ -263,10 +330,14 @@ impl Smoother {
         let (mut mean, mut covariance) = (self.mean, self.covariance);
         self.baseline = mean;
         let filter_sample = |(index, sample): (usize, &Sample)| {
-            let update =
-                sample.update_states(Transition::new(sample, variances, index == 0), &mut mean, &mut covariance);
+            let transition = Transition::new(sample, variances, index == 0);
+            let update = sample.update_states(
+                (transition, self.lasting_cost.get_charged_fraction()),
+                &mut mean,
+                &mut covariance,
+            );
             update.transition.advance_mean(&mut self.baseline);
-            let loss = sample.residual - sample.predict_baseline(&self.baseline);
+            let loss = sample.compute_loss(&self.baseline, self.lasting_cost.get_charged_fraction());
             if sample.has_baseline {
                 self.baseline = mean;
             }

@@ -43,6 +43,8 @@ pub struct TrialAssignments {
     /// The indices of the blocks in the state, whether or not the log has their rows.
     pub(super) recorded_blocks: Vec<i64>,
     pub(super) fallback_count: Option<usize>,
+    /// The largest fraction of the cost that the supervisor has found advice to add over days.
+    pub(super) lasting_cost: Option<f64>,
     /// The assignment of each block, by the indices of the log's series and of the block.
     pub(super) blocks: BTreeMap<(usize, i64), Assignment>,
     /// The blocks of the plant's earlier schedules. No two schedules' blocks overlap.
@@ -75,7 +77,8 @@ impl TrialAssignments {
             let others = spans.iter().enumerate().filter(|&(other, _)| other != index);
             others.flat_map(|(_, spans)| spans).for_each(|span| assignments.remove_blocks(span));
         }
-        Ok(Some(Self { earlier, ..current }))
+        let lasting_costs = supervisor_state.series.values().filter_map(|accounts| accounts.loss.get_lasting_cost());
+        Ok(Some(Self { earlier, lasting_cost: lasting_costs.reduce(f64::max), ..current }))
     }
 
     /// Returns the Unix microseconds of each recorded block.
@@ -117,6 +120,7 @@ impl TrialAssignments {
                     delivery_observations: Vec::new(),
                     recorded_blocks: Vec::new(),
                     fallback_count: None,
+                    lasting_cost: None,
                     blocks: BTreeMap::new(),
                     earlier: Vec::new(),
                 }
@@ -162,6 +166,7 @@ impl TrialAssignments {
             is_disturbance: state.observations.iter().map(|observation| observation.is_disturbance).collect(),
             delivery_observations: Vec::new(),
             fallback_count: Some(state.count_fallbacks()),
+            lasting_cost: None,
             recorded_blocks: end_times.map(|time| schedule.find_block_index(time - 1)).collect(),
             blocks: BTreeMap::new(),
             earlier: Vec::new(),
@@ -243,6 +248,17 @@ impl TrialAssignments {
     /// Returns `None` outside the trial.
     pub(super) fn find_assignment(&self, series_index: usize, microseconds: i64) -> Option<Assignment> {
         self.blocks.get(&(series_index, self.schedule.find_block_index(microseconds))).copied()
+    }
+
+    /// Returns the number of the policy's steps for which this step stands as baseline, so that rates under both
+    /// controllers refer to the same seasons. It is 0 unless the step is in a settled part of a baseline block.
+    pub(super) fn get_baseline_weight(&self, series_index: usize, microseconds: i64) -> f64 {
+        let assignment = self.find_assignment(series_index, microseconds);
+        assignment.filter(|_| self.is_settled(series_index, microseconds)).map_or(0.0, |assignment| {
+            let block_start = microseconds - microseconds.rem_euclid(self.schedule.block_microseconds);
+            let settled_share = if self.is_settled(series_index, block_start) { 1.0 } else { 0.5 };
+            (assignment.baseline_probability.recip() - 1.0) / settled_share
+        })
     }
 
     /// Returns whether the plant's own controller acts, and has done so for half a block.

@@ -17,7 +17,6 @@ mod violations;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use assignments::Assignment;
 pub use assignments::{TrialAssignments, TrialSource};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -201,6 +200,14 @@ impl<'a> ScheduleFit<'a> {
         let (mut total, mut step_count, mut policy_reward) = (0.0, 0.0, WeightedSum::default());
         let mut cost = 0.0;
         let mut violations = [WeightedSum::default(); 2];
+        let mut add_violation = |series_index: usize, time: i64, is_violated: Option<bool>| {
+            if let Some((assignment, is_violated)) =
+                self.assignments.find_assignment(series_index, time).zip(is_violated)
+            {
+                let weight = self.assignments.get_baseline_weight(series_index, time) + f64::from(assignment.is_policy);
+                violations[usize::from(assignment.is_policy)].add_value(100.0 * f64::from(is_violated), weight);
+            }
+        };
         // For each block, the number of the period's steps for which it stands as baseline.
         let mut block_weights: BTreeMap<i64, f64> = BTreeMap::new();
         for (predicted @ PredictedWindow { window, assignment, prediction }, weight) in &self.windows {
@@ -216,24 +223,12 @@ impl<'a> ScheduleFit<'a> {
             if assignment.is_policy {
                 policy_reward.add_value(baseline_reward, count);
             }
-            // The baseline's rows stand for the policy's, so that both rates refer to the same seasons.
-            let weight = if assignment.is_policy { 1.0 } else { weight * (1.0 - assignment.baseline_probability) };
-            for is_violated in rows.filter_map(|row| violations::has_violation(self.log, row)) {
-                violations[usize::from(assignment.is_policy)].add_value(100.0 * f64::from(is_violated), weight);
+            for row in rows {
+                add_violation(window.series_index, self.log.timestamps[row], violations::has_violation(self.log, row));
             }
         }
         for step in self.log.omitted_steps.iter().filter(|step| period.contains(&step.microseconds)) {
-            let (series_index, time) = (step.series_index, step.microseconds);
-            if let Some(Assignment { is_policy, baseline_probability, .. }) =
-                self.assignments.find_assignment(series_index, time)
-                && let Some(is_violated) = step.is_violated.iter().copied().max().flatten()
-            {
-                // As for a window, the settled half of a baseline block stands for all of it.
-                let settled_weight = 2.0 * f64::from(self.assignments.is_settled(series_index, time));
-                let weight =
-                    if is_policy { 1.0 } else { settled_weight * (1.0 - baseline_probability) / baseline_probability };
-                violations[usize::from(is_policy)].add_value(100.0 * f64::from(is_violated), weight);
-            }
+            add_violation(step.series_index, step.microseconds, step.is_violated.iter().copied().max().flatten());
         }
         let (variance, sample_count) = self.estimate_variance(&block_weights, step_count)?;
         let baseline_cost = policy_reward.sum.abs();

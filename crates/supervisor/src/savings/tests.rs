@@ -243,6 +243,8 @@ fn violations_under_the_policy_do_not_count_against_the_own_controller() {
     let rates = &ViolationRates::measure_constraints(&trial.log, trial.load_assignments().as_ref())[0];
     assert_eq!((rates.find_rise().unwrap().baseline_percent, rates.block_percent), (0.0, Some(0.0)));
 
+    assert!((rates.policy_percent.unwrap() - policy_percent).abs() < 1e-9);
+
     let cases = [(0.03, 0.33), (0.0, 0.1), (0.6, 1.0), (5.0, 6.5)];
     assert_eq!(cases.map(|(baseline, recent)| is_violation_rise(baseline, recent)), [true, false, false, true]);
 }
@@ -298,6 +300,14 @@ fn violation_before_a_trip_or_a_gap_is_counted() {
             assert!((percent - 10.0).abs() < 0.5, "{next_temperature:?}: {percent}");
         }
     }
+}
+
+#[test]
+fn a_single_constraint_has_the_savings_rate_in_the_baseline_blocks() {
+    let (savings, rates) =
+        measure_temperatures(|step| Some(if step * step % 1009 < step / 10 { 70.0 } else { 80.0 } + (step % 5) as f64));
+    let expected = savings.violations.unwrap().baseline_percent;
+    assert!(expected > 1.0 && (rates.block_percent.unwrap() - expected).abs() < 1e-9, "{expected}: {rates:?}");
 }
 
 #[test]
@@ -447,7 +457,7 @@ fn a_saving_that_clearly_fades_within_its_blocks_gets_no_figure() {
     assert!(counts[0] <= 1 && counts[1] >= 15, "{counts:?}");
 }
 
-/// See `journal/bugs/open/bug-harm-outlasts-settling-time.md`.
+/// See `journal/bugs/open/bug-noise-hides-lasting-cost.md`. These trials have no supervisor's state.
 #[test]
 #[should_panic(expected = "trials that lose get a figure")]
 fn fouling_that_outweighs_the_saving_gets_no_figure() {

@@ -31,6 +31,8 @@ pub enum MeasurementError {
     /// The observation, and the fraction by which it is lower under the policy.
     LowerDelivery(String, f64),
     UnsettledBaseline,
+    /// The fraction of the cost that advice adds over days.
+    LastingCost(f64),
 }
 
 impl fmt::Display for MeasurementError {
@@ -56,6 +58,12 @@ impl fmt::Display for MeasurementError {
                 "the cost still changes at the end of the blocks, which biases a saving; raise \
                  `supervisor.settling_hours` or `trial.block_hours`"
             ),
+            Self::LastingCost(fraction) => write!(
+                formatter,
+                "advice raises the cost by about {:.0}% over days, as by fouling, which the baseline blocks are too \
+                 short to show; inspect the plant, and set `equipment_changed` once the cause is removed",
+                100.0 * fraction
+            ),
         }
     }
 }
@@ -75,7 +83,9 @@ impl ScheduleFit<'_> {
     pub(super) fn check_trial(&self) -> Result<(), MeasurementError> {
         self.check_unknown_steps(&(i64::MIN..i64::MAX))?;
         self.check_deliveries(MIN_SCORE)?;
-        self.check_settling()
+        self.assignments
+            .lasting_cost
+            .map_or_else(|| self.check_settling(), |cost| Err(MeasurementError::LastingCost(cost)))
     }
 
     fn check_deliveries(&self, min_score: f64) -> Result<(), MeasurementError> {

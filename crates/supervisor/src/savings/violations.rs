@@ -39,7 +39,7 @@ pub struct ViolationRates {
     /// Under the plant's own controller: outside the trial, and in its baseline blocks once they have settled. Without
     /// a trial the log does not show who acted, so these are the steps before the recent ones.
     pub baseline_percent: Option<f64>,
-    /// The rate in the settled baseline blocks alone, which have the same seasons as the policy's blocks.
+    /// The rate in the settled baseline blocks alone, weighted to the seasons of the policy's blocks as in a saving.
     pub block_percent: Option<f64>,
     /// The rate in the policy's blocks.
     pub policy_percent: Option<f64>,
@@ -70,7 +70,8 @@ impl ViolationRates {
                 assignments.map_or(!is_recent, |_| schedules().all(|trial| trial.is_settled(series_index, time)));
             let assignment = schedules().find_map(|trial| trial.find_assignment(series_index, time));
             let is_policy = assignment.is_some_and(|block| block.is_policy);
-            let weights = [is_baseline, is_baseline && assignment.is_some(), is_policy, is_recent].map(f64::from);
+            let block_weight = schedules().map(|trial| trial.get_baseline_weight(series_index, time)).sum();
+            let weights = [is_baseline.into(), block_weight, is_policy.into(), f64::from(is_recent)];
             for (index, sums) in sums.iter_mut().enumerate() {
                 let Some(is_violated) = find_violation(index) else { continue };
                 for (sum, weight) in sums.iter_mut().zip(weights) {

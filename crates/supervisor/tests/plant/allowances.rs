@@ -158,6 +158,23 @@ fn advice_continues_at_a_plant_that_declares_its_own_violations() {
 }
 
 #[test]
+fn a_trial_continues_at_a_plant_that_declares_its_own_violations() {
+    for (period, violating_step_count) in [(STEPS_PER_DAY, 6), (7 * STEPS_PER_DAY, 36)] {
+        let (mut plant, config) = (Plant::new(""), toml::from_str("violation_percent = 2.1").unwrap());
+        let mut advisor = Advisor::with_config(&TASK, &plant.reader, Some(&create_trial_config()), &config).unwrap();
+        advisor.set_policy(AdvicePolicy::from_onnx(&encode_minimum_policy(), &TASK));
+        let decisions = plant.run_steps(90 * STEPS_PER_DAY, |row| match row.step_index as usize % period {
+            phase if phase < violating_step_count => {
+                advisor.decide_row(&replace_constraint(row, -1.0 - 0.01 * (row.step_index % 17) as f32))
+            }
+            _ => advisor.decide_row(row),
+        });
+        let advised_count = decisions.iter().filter(|decision| decision.reason.is_none()).count();
+        assert!(advised_count > 3 * decisions.len() / 4, "period {period}: {advised_count} of {}", decisions.len());
+    }
+}
+
+#[test]
 fn only_a_declared_loop_has_a_violation_budget_of_its_own() {
     for (config_text, expected) in [("", Status::Baseline), ("loops = ['south']", Status::Ok)] {
         let mut plant = Plant::new("");

@@ -77,6 +77,64 @@ fn any_rewards_gaps_and_names_keep_the_state_readable() {
     }
 }
 
+/// Returns the used hours of violations and of unreadable constraints, and then the fortnight's and the year's debt.
+fn read_usage(path: &Path, series: usize) -> [f64; 4] {
+    let state = serde_json::to_value(SupervisorState::load_file(path).unwrap()).unwrap();
+    // JSON has no number that is not finite.
+    let read_number = |key: &str| state.pointer(&format!("/series/{series}/{key}")).unwrap().as_f64().unwrap();
+    ["allowances/0", "allowances/1", "loss/debts/fortnight", "loss/debts/year"].map(read_number)
+}
+
+#[test]
+fn no_readings_restarts_names_or_settings_lower_what_was_spent() {
+    /// The largest refill rate of the two allowances under `SETTINGS`.
+    const MAX_REFILL_RATE: f64 = 0.02;
+    const SETTINGS: [&str; 5] =
+        ["", "settling_hours = 1", "settling_hours = 30", "violation_percent = 1", "unreadable_percent = 1"];
+    let mut max_usage = [0.0; 4];
+    for seed in 0..6 {
+        let (directory, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let (mut shift, mut series, mut earlier_usage) = (0, 0, [0.0, 0.0, 0.0, f64::MIN]);
+        for phase in 0..15 {
+            let [fault_rate, gap_rate] = [(); 2].map(|()| *[0.0, 0.02, 0.02, 0.5, 1.0].choose(&mut rng).unwrap());
+            let scale = 10_f32.powi(*[-30, 1, 2, 3, 5, 38].choose(&mut rng).unwrap());
+            let (settings, is_shadow) = (SETTINGS.choose(&mut rng).unwrap(), phase > 0 && rng.random_bool(0.2));
+            series += usize::from(!is_shadow && rng.random_bool(0.3));
+            let (mut process, start_shift) = (open_process(&path, "", settings, is_shadow), shift);
+            let mut decide_row =
+                |row: &Row, shift| process.decide_row(&Row { series: series.to_string(), ..shift_row(row, shift) });
+            // Only a reward can revise a loss.
+            plant.run_steps(1, |row| decide_row(&replace_reward(row, f32::NAN), shift));
+            let initial_usage = read_usage(&path, series);
+            plant.run_steps(100, |row| {
+                shift += i64::from(rng.random_bool(gap_rate)) * rng.random_range(0..12);
+                let row = match (rng.random_bool(fault_rate), rng.random_range(0..4)) {
+                    (false, _) => row.clone(),
+                    (true, 0) => replace_constraint(row, rng.random_range(-3.0..-1.0)),
+                    (true, 1) => Row { is_constraint_missing: vec![true], ..replace_constraint(row, f32::NAN) },
+                    (true, _) => replace_reward(row, scale * rng.random_range(-3.0..3.0)),
+                };
+                (0..rng.random_range(0..3)).fold(decide_row(&row, shift), |_, _| decide_row(&row, shift))
+            });
+            let (usage, refill) =
+                (read_usage(&path, series), MAX_REFILL_RATE * (101 + shift - start_shift) as f64 / 12.0);
+            for index in 0..4 {
+                let is_kept = if index < 2 {
+                    usage[index] + refill >= earlier_usage[index]
+                } else {
+                    initial_usage[index] >= earlier_usage[index]
+                };
+                assert!(is_kept, "seed {seed}, phase {phase}: {earlier_usage:?}, {initial_usage:?}, {usage:?}");
+                max_usage[index] = usage[index].max(max_usage[index]);
+            }
+            assert!(!is_shadow || usage == earlier_usage, "seed {seed}, phase {phase}");
+            earlier_usage = usage;
+        }
+    }
+    assert!(max_usage.iter().all(|&usage| usage > 0.5), "{max_usage:?}");
+}
+
 #[test]
 fn a_loss_account_that_was_stored_with_nulls_opens_exhausted() {
     let directory = tempfile::tempdir().unwrap();
@@ -367,9 +425,7 @@ fn an_unlogged_load_hides_no_loss() {
     }
 }
 
-/// See `journal/bugs/open/bug-harm-outlasts-settling-time.md`.
 #[test]
-#[should_panic(expected = "fouling has lost")]
 fn fouling_stays_within_the_budgets() {
     let ((mut plant, mut advisor), mut fouling, mut loss) = (start_with_price(1.0), [0.0; 2], 0.0);
     plant.run_steps(42 * STEPS_PER_DAY, |row| {

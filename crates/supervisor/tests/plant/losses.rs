@@ -234,3 +234,15 @@ fn one_wrong_reading_exhausts_no_budget() {
         assert!(loss < 0.03, "the loss exceeds 3% after the reward {error}: {loss}");
     }
 }
+
+/// See `journal/bugs/fixed/supervisor/bug-spike-or-wrong-reading.md` for why such a reading must pause advice.
+#[test]
+fn one_large_wrong_reading_pauses_once_and_hides_no_later_loss() {
+    let (mut plant, mut advisor) = start_with_price(1.0);
+    plant.run_until_advice(&mut advisor);
+    plant.run_steps(1, |row| advisor.decide_row(&Row { previous_reward: -1e4, ..row.clone() }));
+    plant.run_days(16, &mut advisor);
+    assert_eq!(count_interruptions(&plant.run_days(14, &mut advisor)), 0);
+    let loss = measure_fortnight_loss(&mut plant, &mut advisor, 0.1);
+    assert!(loss < 0.03, "the loss exceeds 3%: {loss}");
+}

@@ -10,6 +10,7 @@ mod handover;
 mod hidden_harm;
 mod invariants;
 mod journal;
+mod lasting_costs;
 mod losses;
 mod margins;
 mod meters;

@@ -1,0 +1,35 @@
+# A suspected lasting cost gets long baseline blocks
+
+## Problem
+
+A cost that advice builds up over days also raises the baseline blocks' cost. The loss account took it for a price, and `savings` reported [a saving for a loss](../../bugs/fixed/supervisor/bug-harm-outlasts-settling-time.md).
+
+## Decision
+
+The smoother's filter also whitens two moving averages of the advised time, of 0.7 and 5 blocks. The slower one's coefficient is the lasting cost (`accounts/lasting_cost.rs`).
+
+| Standard score | Effect |
+|---|---|
+| Over 2 | The own controller gets six blocks in a row, in every twelve. Fouling fades in them, and a price stays |
+| Over 3 | `savings` gives no figure |
+| Over 4 | Each advised hour is charged the whole cost that it will cause. Otherwise the tail during a pause would be free |
+
+Below a score of 2 nothing changes.
+
+## Options
+
+The plant of `tests/plant/lasting_costs.rs`, for 70 days on tuning seeds. Advice saves 6%, and fouling costs 18%, so an unchecked plant loses 10%. Cells are the mean loss in percent, with the worst plant's in brackets.
+
+| | Fouling, load of 2% | Fouling, load of 5% | No fouling, load of 5% |
+|---|---|---|---|
+| Charge from a score of 3.5, no long blocks (6 seeds) | 5.2 (10.1) | 8.7 (10.0) | not run |
+| Charge from 2.5 (8 seeds) | 2.3 (9.7) | 7.3 (10.0) | -5.2 (-5.1) |
+| Charge from 2 | 2.2 (7.8) | 6.8 (10.0) | -4.6 (-0.7) |
+| Long blocks from 1.5 | 1.7 (3.0) | 6.4 (9.6) | -5.0 (-3.4) |
+| **Long blocks from 2** | 2.1 (3.9) | 7.2 (10.0) | -5.2 (-4.9) |
+
+## Wrong guesses
+
+- **A pause would refute a false charge.** It confirmed one: the score went from 2.6 to 4.3, since the pause began after a rise that noise then took back. The paused plant gathered no further evidence, and stayed paused for 86% of the time.
+- **`savings` could find the cost in the log alone.** The fading within a block, which it also tests, is two standard errors after 70 days. A regression of each block's residual on the earlier assignments, with autoregressive errors, was expected to give five.
+  It gave 1.0 on average, and with both tests 28 of 30 losing trials got a figure. The assignments are balanced within six blocks, so they hardly vary over days.
