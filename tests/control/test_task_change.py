@@ -44,3 +44,14 @@ async def test_the_installed_task_replaces_a_given_one_with_the_same_hash(allian
         await site.wait_until(lambda: " started" in site.read_output(), "the start")
         task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
         await site.wait_until(lambda: "the task has changed" in site.read_output(), "the change")
+
+
+async def test_a_task_change_applies_no_edited_mode(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        site.start_control(mode="shadow")
+        await site.wait_for_output(" started")
+        config_path, task_path = tmp_path / "control.toml", tmp_path / "data/released/task.toml"
+        config_path.write_text(config_path.read_text().replace('mode = "shadow"', 'mode = "control"'))
+        task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
+        await site.wait_until(lambda: site.read_output().count("waiting for the next step") >= 2, "the second start")
+        assert not site.write_counts

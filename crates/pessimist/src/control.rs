@@ -1,5 +1,6 @@
 //! The command that connects a site policy to a plant.
 
+use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::administration::run_to_completion;
 
+const MODE_KEY: &str = "mode";
 const TASK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// As in `deploy/pessimist-control.service`.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -46,9 +48,16 @@ impl Arguments {
     }
 
     /// Runs the service until a signal, or until the task has changed. The service returns the plant to its own
-    /// controller before it ends.
-    async fn control_plant(&self, shutdown: &CancellationToken) -> anyhow::Result<()> {
-        let site = SiteConfig::load_partial(&self.config)?;
+    /// controller before it ends. `mode` is `control.mode` at the process's start, since only a restart may apply an edit.
+    async fn control_plant(
+        &self,
+        mode: &OnceCell<Option<toml::Value>>,
+        shutdown: &CancellationToken,
+    ) -> anyhow::Result<()> {
+        let mut site = SiteConfig::load_partial(&self.config)?;
+        let edited_mode = site.control.remove(MODE_KEY);
+        let mode = mode.get_or_init(|| edited_mode).as_ref();
+        site.control.extend(mode.map(|mode| (MODE_KEY.into(), mode.clone())));
         let task = self.load_task(&site)?;
         let policy_path = self.policy.clone().unwrap_or(site.get_policy_path());
         let inputs = ControlInputs { task: &task, site: &site, config_path: &self.config, policy_path: &policy_path };
@@ -76,10 +85,11 @@ impl Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     run_to_completion(async {
         let shutdown = listen_for_termination()?;
-        arguments.control_plant(&shutdown).await?;
+        let mode = OnceCell::new();
+        arguments.control_plant(&mode, &shutdown).await?;
         // Nobody is watching now, and the config may need an edit for the new task.
         while !shutdown.is_cancelled() {
-            match arguments.control_plant(&shutdown).await {
+            match arguments.control_plant(&mode, &shutdown).await {
                 Err(error) if !shutdown.is_cancelled() => {
                     tracing::error!("the plant's own controller acts until this is corrected: {error:#}");
                     shutdown.run_until_cancelled(tokio::time::sleep(RETRY_DELAY)).await;

@@ -336,6 +336,25 @@ fn frozen_sensors_and_feeds_have_a_problem() {
 }
 
 #[test]
+fn a_frozen_feed_has_a_problem_after_72_steps_with_the_contracts_of_its_log() {
+    let format_line = |step: usize, time: f64| {
+        format!(
+            "\n{},{:.2},{:.1},80,0",
+            300 * step,
+            5.0 + 9.0 * (0.02 * time).sin(),
+            500.0 + 300.0 * (0.03 * time).cos()
+        )
+    };
+    let log_lines: String = (0..2000).map(|step| format_line(step, step as f64)).collect();
+    let reader = create_trained_reader(TASK, "", &format!("{HEADER}{log_lines}"));
+    let lines: String = (2000..2080).map(|step| format_line(step, 2000.0)).collect();
+    let rows = read_live_rows(&reader, &format!("{HEADER}{lines}"));
+    let first_index =
+        rows.iter().position(|row| row.problem.as_ref().is_some_and(|problem| problem.contains("frozen")));
+    assert!(matches!(first_index, Some(71 | 72)), "{first_index:?}");
+}
+
+#[test]
 fn a_stream_continues_after_an_unreadable_line() {
     let reader = create_reader(TASK, "");
     let csv = "timestamp,outdoor_temperature,load\n0,\"1,900\nnoon,1,900\n\n600,1.5,900";
