@@ -261,6 +261,12 @@ def test_dashboard_names_missing_sites_and_nodes_and_keeps_the_focus(fleet, page
         expect(page.locator("#problems tr", has_text="west")).to_contain_text(expected)
         expect(page.locator("#sites a", has_text="south")).to_be_focused()
         assert page.evaluate("getSelection().toString()") == "Plants"
+        expect(page.locator("#problems tbody td:first-child").first).to_have_text("west")
+        page.goto(url + "runs")
+        expect(page.locator("[data-label=Outcome]").first).to_have_text("Stalled: 1 of 2 required plants are online")
+        page.goto(url + "sites?search=excluded")
+        expect(page.locator("#sites tbody td:first-child")).to_have_text(["west"])
+        page.goto(url)
 
         fleet.run_command("runs", "cancel")
         for command, expected_state in [("suspend", "suspended"), ("resume", re.compile("active|needs attention"))]:

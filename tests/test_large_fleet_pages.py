@@ -84,6 +84,8 @@ def test_each_task_has_its_own_pages_which_set_experiments_apart(binary, tmp_pat
             follow_link(page, "nav", "Overview", "Pessimist")
             follow_link(page, "#tasks", "tank", "Pessimist")
             check_answer(page, "night", "neutral", "No run has started")
+            page.goto(url + "runs")
+            expect(page).to_have_title("Runs: tank")
             for path in ["tasks/6e6f/", "tasks/x/runs", "sites/cold"]:
                 assert page.goto(url + path).status == 404
 

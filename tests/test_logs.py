@@ -142,3 +142,14 @@ def test_a_wrong_task_or_config_is_refused(binary, directory, tmp_path):
         result = run_command(binary, "advise", *arguments, list_logs(directory)[0], check=False)
         assert (result.returncode, result.stdout) == (1, "")
         assert expected in result.stderr
+
+
+def test_check_log_warns_of_limits_that_exclude_most_of_the_log(binary, directory, tmp_path):
+    log = list_logs(directory)[0]
+    values = pyarrow.parquet.read_table(log)["supply_offset"].to_numpy()
+    for level, expected in [(0.1, True), (0.9, False)]:
+        (tmp_path / "site.toml").write_text(f"limits.supply_offset.max = {np.quantile(values, level)}\n")
+        result = run_command(
+            binary, "check-log", directory / "fleet/task.toml", log, "--config", tmp_path / "site.toml"
+        )
+        assert ("values of supply_offset are outside [limits]" in result.stdout) == expected

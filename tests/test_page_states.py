@@ -180,6 +180,8 @@ def test_cancelled_night_leaves_current_pages_and_no_dead_link(binary, page, tmp
     assert night.process.returncode == 0, night.read_log()
     [config] = output.glob("state/**/north/site.toml")
     subprocess.run([binary, "policy", "withdraw", "--config", config], check=True)
+    page.goto((output / "sites/north/plant.html").as_uri())
+    check_answer(page, "policy", "warning", "Withdrawn at this plant")
     (task / "sites/west.csv").unlink()
     cancel_night(binary, task, output)
     assert list_linked_sites(page, output) == ["north", "south"]
@@ -229,6 +231,30 @@ def test_plant_with_opposite_effects_needs_attention(one_replica_fleet, page):
         page.goto(url)
     assert page.locator("#sites [data-label=State]").all_inner_texts()[:2] == ["needs attention", "active"]
     expect(page.locator("#problems tr", has_text="north")).to_contain_text("sign of the meters before a trial")
+    expect(page.locator("#attention")).to_contain_text("the plant's own check refuses the policy (1): north")
+
+
+def test_revoked_plant_runs_no_policy_and_a_trial_without_a_figure_says_so(one_replica_fleet, page):
+    fleet = one_replica_fleet
+    fleet.complete_run()
+    for name in ("north", "south"):
+        report_health(fleet, name, has_trial=True, **create_adoption(1, 6))
+    fleet.run_command("sites", "revoke", "south")
+    assert re.search(r"north .* adopted", fleet.run_process("sites", "list").stdout)
+    with serve_dashboard(fleet.binary, fleet.root) as url:
+        page.goto(url)
+    expect(page.locator("#sites tr", has_text="north")).to_contain_text("no figure; its own page says why")
+    expect(page.locator("#sites tr", has_text="south").locator("[data-label=Policy]")).to_contain_text("Revoked")
+
+
+def test_open_rounds_page_names_the_missing_plants(one_replica_fleet, page):
+    fleet = one_replica_fleet
+    for name in ("south", "west"):
+        (fleet.root / name / "logs/log.csv").write_text("timestamp\n")
+    fleet.start_run(1000)
+    with serve_dashboard(fleet.binary, fleet.root) as url:
+        page.goto(url + "rounds/1")
+        expect(page.locator("#sites tbody td")).to_have_text(["south", "west"])
 
 
 def test_plant_page_admits_that_an_upload_summarizes_an_observed_price(fleet, page):
@@ -237,3 +263,16 @@ def test_plant_page_admits_that_an_upload_summarizes_an_observed_price(fleet, pa
     assert re.search(
         "only amounts of money are .* mean, of a price that the task observes", page.inner_text("#sharing")
     )
+
+
+def test_a_buildings_curve_is_that_of_the_settled_building(binary, page, tmp_path):
+    """The logged rooms are overheated, so the policy would at first use the lowest setpoint, 20 degC."""
+    subprocess.run([binary, "generate", tmp_path / "task", "--form=buildings", "--sites=12"], check=True)
+    night = run_night(binary, tmp_path / "task", tmp_path / "out", *OPTIONS, "6")
+    assert night.process.returncode == 0, night.read_log()
+    ratios = []
+    for path in (tmp_path / "out/sites").glob("*/plant.html"):
+        page.goto(path.as_uri())
+        if match := re.search(r"On average ([\d.]+) today, and ([\d.]+) ", page.inner_text("#curves")):
+            ratios.append(float(match[2]) / float(match[1]))
+    assert 0.62 < min(ratios) < 0.98, ratios

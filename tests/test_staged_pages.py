@@ -34,6 +34,7 @@ def test_dashboard_shows_the_candidate_and_each_sites_release_agent_and_hold(bin
             # A site that is no pilot is not behind.
             expect(page.locator("#sites [data-label=Policy] a")).to_have_count(0)
             expect(page.locator("#release")).to_contain_text("adopted release 1, and the pilots have a candidate")
+            expect(page.locator("#promotion")).to_contain_text("at 1 pilot, and a report of each pilot. So far, 0 of 1")
             check_layout(page)
             page.goto(url + "releases")
             expect(page.locator("[data-label=Origin]")).to_have_text(["run 2, to the pilots", "run 1"])

@@ -325,3 +325,13 @@ def test_absent_config_of_a_replica_does_not_select_the_backup_of_a_site(cluster
     assert result.returncode == 1 and "coordinator.toml does not exist" in result.stderr
     assert list(directory.iterdir()) == []
     assert cluster.run_command("restore", "../backup", *CONFIG, machine="new")["site"] == "north"
+
+
+def test_backup_into_another_sites_directory_names_that_site(deployment):
+    deployment.start_cluster(names="a")
+    for name in ("south", "north"):
+        deployment.prepare_site(name)
+        deployment.enrol_site(name).check_returncode()
+        (deployment.root / name / "data").mkdir(exist_ok=True)
+    deployment.run_command("backup", "../backup", *CONFIG, machine="south")
+    assert "the backup of the site south, not north" in get_error(deployment, "backup", "../backup")

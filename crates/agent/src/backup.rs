@@ -58,7 +58,7 @@ pub fn create_backup(config_path: &Path, directory: &Path) -> Result<BackupHeade
             path.display()
         );
     }
-    check_successor(&config, config_path, directory)?;
+    check_successor(&config, config_path, &site, directory)?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let mut writer = ArchiveWriter {
         archive: ZipWriter::new(tempfile::NamedTempFile::new_in(directory)?),
@@ -209,13 +209,21 @@ fn list_files(path: &Path) -> impl Iterator<Item = PathBuf> {
 }
 
 /// Keeps a scheduled backup from replacing the only copy of something that the site has lost.
-fn check_successor(config: &SiteConfig, config_path: &Path, directory: &Path) -> Result<()> {
+fn check_successor(config: &SiteConfig, config_path: &Path, site: &str, directory: &Path) -> Result<()> {
     let file = match File::open(directory.join(ARCHIVE_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         result => result.with_context(|| format!("cannot read the backup in {}", directory.display()))?,
     };
     // No restore can read a corrupt archive.
     let Ok(mut archive) = ZipArchive::new(file) else { return Ok(()) };
+    let header =
+        archive.by_name(HEADER_ENTRY).ok().and_then(|entry| serde_json::from_reader::<_, BackupHeader>(entry).ok());
+    if let Some(BackupHeader { site: other_site, .. }) = header.filter(|header| header.site != site) {
+        bail!(
+            "{} holds the backup of the site {other_site}, not {site}; back up to another directory",
+            directory.display()
+        );
+    }
     if let Some(loss) = find_loss(&mut archive, config, config_path)? {
         bail!("{} has {loss}; restore it, or back up to another directory", directory.display());
     }

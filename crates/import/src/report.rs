@@ -110,6 +110,7 @@ pub enum WarningKind {
     ConstantSetpoint,
     OutdatedConstant,
     IgnoredEntry,
+    OutsideLimits,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -48,6 +48,11 @@ impl Render for Severity {
 
 /// Returns a complete document. With a `refresh_interval`, the browser keeps its content current.
 pub fn render_page(title: &str, header: Markup, refresh_interval: Option<Duration>, content: Markup) -> String {
+    render_with_header(title, html! { h1 { (title) } (header) }, refresh_interval, content)
+}
+
+/// [`render_page`] for a `header` that has the page's heading.
+pub fn render_with_header(title: &str, header: Markup, refresh_interval: Option<Duration>, content: Markup) -> String {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let document = html! {
         (DOCTYPE)
@@ -66,7 +71,7 @@ pub fn render_page(title: &str, header: Markup, refresh_interval: Option<Duratio
             body data-refresh-ms=[refresh_interval.map(|interval| interval.as_millis())] {
                 p #stale .banner role="alert" hidden { "This page is out of date: its refresh has no reply yet." }
                 header {
-                    h1 { (title) } (header)
+                    (header)
                     @if refresh_interval.is_some() {
                         label.note { input #pause type="checkbox" autocomplete="off"; " Pause updates" }
                     }

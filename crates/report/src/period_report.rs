@@ -184,7 +184,8 @@ impl QuantityReport {
 
     fn render_summary(&self, index: usize) -> Markup {
         let (Self { name, unit, total, missing_sites, .. }, saving) = (self, self.total.sum.saving);
-        let answer = format!("A {} of {} {unit}", name_gain(saving.mean), format_number(saving.mean.abs()));
+        let qualifier = if (saving.lower..=saving.upper).contains(&0.0) { ", not yet significant" } else { "" };
+        let answer = format!("A {} of {} {unit}{qualifier}", name_gain(saving.mean), format_number(saving.mean.abs()));
         let details = html! {
             p {
                 "With 90% confidence, the saving is between " (format_number(saving.lower)) " and "
@@ -194,6 +195,9 @@ impl QuantityReport {
             p {
                 "It covers " (total.site_count) " of " (format_quantity(total.site_count + missing_sites.len(), "site")) "."
                 @if !missing_sites.is_empty() { " No total is shared by " (render_list(missing_sites)) }
+            }
+            @if !missing_sites.is_empty() {
+                p.note { "A site has a total only with " code { "share_costs" } " and a measured saving, whose absence its own page explains." }
             }
             p { "It has totals for " (self.describe_months()) "." }
         };
@@ -214,7 +218,7 @@ impl QuantityReport {
                 ]
             });
             render_table(
-                [label, "Sites", "Measured days", &saving_label, &baseline_label, "Share of the baseline"],
+                [label, "Sites", "Measured site-days", &saving_label, &baseline_label, "Share of the baseline"],
                 cells,
             )
         };

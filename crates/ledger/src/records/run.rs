@@ -238,7 +238,9 @@ impl Run {
             _ if self.has_kept_release => {
                 format!("no candidate was better than the earlier versions ({rounds}); the current release stays")
             }
-            (_, Some(ReleaseOutcome::NotBetter)) => format!("its best version, {best}, does not beat the released one"),
+            (_, Some(ReleaseOutcome::NotBetter)) => {
+                format!("the version that it selected, {best}, does not beat the released one")
+            }
             (_, Some(ReleaseOutcome::Experiment)) => format!("it is an experiment; its best version is {best}"),
             (_, Some(ReleaseOutcome::Held)) => format!("releases are held; its best version is {best}"),
             (_, Some(ReleaseOutcome::Waiting)) => {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteStatus};
+use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteStatus, is_fleet_check};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
@@ -288,7 +288,10 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
             None | Some([]) => String::new(),
             Some(sites) => format!("Not merged: {}\n", sites.iter().map(SiteId::as_str).collect::<Vec<_>>().join(", ")),
         };
-        let outcome = run.describe_outcome();
+        let is_fleet = run.baselines.as_ref().is_some_and(|baselines| is_fleet_check(&baselines.check_id));
+        let note =
+            "Each round of the fleet check has its own scale. BEST SCORE is the selected version's in the last.\n";
+        let (table, outcome) = (table + if is_fleet { note } else { "" }, run.describe_outcome());
         add_task_name(
             &status,
             &format!("{summary}\n{table}{unmerged}{changes}Settings: {settings}\n{comparison}Outcome: {outcome}."),

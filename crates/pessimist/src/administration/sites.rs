@@ -7,7 +7,7 @@ use pessimist_ledger::SiteStatus;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{SiteReport, TagRequest};
 use pessimist_report::find_site_problem;
-use pessimist_types::{PlantMode, SiteHealth, SiteId};
+use pessimist_types::{Adoption, PlantMode, SiteHealth, SiteId};
 
 use crate::output::{Output, format_option, format_table, format_time, format_variant};
 
@@ -60,10 +60,12 @@ pub struct Rollout {
     agent_version: Option<String>,
     hold: Option<&'static str>,
     mode: Option<PlantMode>,
+    /// Whether that release's policy may act.
+    adoption: Option<Adoption>,
 }
 
 impl Rollout {
-    pub const HEADER: [&str; 6] = ["site", "tags", "release", "agent", "hold", "mode"];
+    pub const HEADER: [&str; 7] = ["site", "tags", "release", "agent", "hold", "mode", "adoption"];
 
     pub fn from_report(SiteReport { site, health, .. }: &SiteReport) -> Self {
         let health = health.as_ref();
@@ -74,10 +76,11 @@ impl Rollout {
             agent_version: health.map(|health| health.agent_version.clone()),
             hold: health.and_then(SiteHealth::describe_hold),
             mode: health.and_then(|health| health.mode),
+            adoption: health.and_then(|health| health.adoption).filter(|_| site.status.receives_releases()),
         }
     }
 
-    pub fn format_row(&self) -> [String; 6] {
+    pub fn format_row(&self) -> [String; 7] {
         [
             self.site.to_string(),
             format_option((!self.tags.is_empty()).then(|| self.tags.join(","))),
@@ -85,6 +88,7 @@ impl Rollout {
             format_option(self.agent_version.as_ref()),
             format_option(self.hold),
             format_option(self.mode.map(PlantMode::as_str)),
+            format_option(self.adoption.map(format_variant)),
         ]
     }
 }
@@ -93,7 +97,7 @@ async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
     let (reports, status) = tokio::try_join!(client.list_sites(), client.get_status())?;
     let rows = reports.iter().map(|report| {
         let (statistics, health) = (&report.site.statistics, report.health.as_ref());
-        let [_, tags, release, agent, hold, mode] = Rollout::from_report(report).format_row();
+        let [_, tags, release, agent, hold, mode, adoption] = Rollout::from_report(report).format_row();
         [
             report.site.id.to_string(),
             format_variant(report.site.status),
@@ -107,6 +111,7 @@ async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
             agent,
             hold,
             mode,
+            adoption,
             format_option(find_site_problem(report, &status)),
         ]
     });
@@ -123,6 +128,7 @@ async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
         "agent",
         "hold",
         "mode",
+        "adoption",
         "problem",
     ];
     output.print_result(&reports, || format_table(header, rows))

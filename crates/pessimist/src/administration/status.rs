@@ -153,7 +153,7 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
         let comparison = report.previous_released_score.map_or_else(String::new, |previous| {
             format!(", {:+.4} against the release before (higher is better)", score - previous)
         });
-        writeln!(text, "It scores {}{comparison}.", format_score(score))?;
+        writeln!(text, "The released version scores {}{comparison}.", format_score(score))?;
     }
     text.extend(report.candidate_assessment.as_ref().map(format_assessment));
     if let Some(change) = &report.last_change {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pessimist_files::{PUBLIC_MODE, write_atomically};
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::Version;
+use pessimist_ledger::{Version, is_fleet_check};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
 use pessimist_report::{describe_gate, fetch_upload_list, format_score, rescale_scores};
@@ -125,10 +125,10 @@ fn format_versions(versions: &[Version]) -> String {
             describe_gate(manifest),
         ]
     });
-    format_table(
-        ["version", "kind", "run", "round", "score", "sites", "published", "hash", "compared by the gate"],
-        rows,
-    )
+    let header = ["version", "kind", "run", "round", "score", "sites", "published", "hash", "compared by the gate"];
+    let is_rescaled = versions.len() > 1 && versions.iter().any(|version| is_fleet_check(&version.manifest.check_id));
+    let note = "Each round of the fleet check has its own scale. SCORE converts them to that of the last version.\n";
+    format_table(header, rows) + if is_rescaled { note } else { "" }
 }
 
 pub fn list_uploads(UploadsArguments { site, round, limit, session }: UploadsArguments) -> anyhow::Result<()> {

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use pessimist_agent::{open_policy_store, run_policy_command};
-use pessimist_report::format_percent_interval;
+use pessimist_report::{PLANT_PAGE_FILE, format_percent_interval};
 use pessimist_site_store::{PolicyCommand, PolicyRecord, PolicyStatus, SiteConfig};
 
 use crate::administration::run_to_completion;
-use crate::local::find_unlinked_output_directory;
+use crate::local::{find_unlinked_output_directory, write_plant_page};
 use crate::output::{Output, format_time};
 
 #[derive(clap::Args)]
@@ -55,8 +55,16 @@ pub fn run_command(Arguments { config, output, command }: Arguments) -> anyhow::
             }
             Ok(())
         })?;
-        if let Some(path) = find_unlinked_output_directory(&config) {
+        let output_directory = find_unlinked_output_directory(&config);
+        if let Some(path) = output_directory.clone() {
             store.clone().with_released_directory(path).apply_command(command)?;
+        }
+        for directory in [config.get_released_directory()].into_iter().chain(output_directory) {
+            if directory.join(PLANT_PAGE_FILE).exists()
+                && let Err(error) = write_plant_page(&config, &directory)
+            {
+                eprintln!("warning: cannot update {PLANT_PAGE_FILE} in {}: {error:#}", directory.display());
+            }
         }
     }
     let status = store.read_status()?;
@@ -69,10 +77,9 @@ fn format_status(status: &PolicyStatus) -> String {
         format_record("Installed", record)
     });
     if status.is_removal_pending {
-        text =
-            "The policy was withdrawn or rolled back, so `advise` and `control` ignore it. Its file stays until the \
-                agent runs and can write to data_directory.\n"
-                .into();
+        text = "The policy was withdrawn or rolled back, so `advise` and `control` ignore it. The agent deletes its \
+             file at its next contact, if it can write to data_directory.\n"
+            .into();
     }
     if status.is_revoked {
         text += "The cluster refuses this site, which was revoked or enrolled elsewhere. No policy acts.\n";

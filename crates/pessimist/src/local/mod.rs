@@ -15,6 +15,7 @@ mod task_directory;
 mod unlinked_output;
 
 pub use self::layout::read_local_replicas;
+pub use self::outputs::write_plant_page;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;

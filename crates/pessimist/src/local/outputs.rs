@@ -128,7 +128,8 @@ impl Outputs {
             std::fs::remove_file(output_directory.join(POLICY_FILE)).context("cannot remove the withdrawn policy")?;
         }
         self.site_config_paths.par_iter().for_each(|path| {
-            if let Err(error) = write_plant_page(path) {
+            let config = SiteConfig::load_file(path);
+            if let Err(error) = config.and_then(|config| write_plant_page(&config, &config.get_released_directory())) {
                 eprintln!("warning: cannot write the plant's page for {}: {error:#}", path.display());
             }
         });
@@ -223,13 +224,11 @@ impl Outputs {
     }
 }
 
-/// A failure leaves no page, since the previous run's would contradict the report.
-fn write_plant_page(config_path: &Path) -> Result<()> {
-    let config = SiteConfig::load_file(config_path)?;
-    let path = config.get_released_directory().join(PLANT_PAGE_FILE);
-    let write_page = || {
-        std::fs::create_dir_all(config.get_released_directory())?;
-        Ok(write_atomically(&path, render_plant_page(&config)?.as_bytes(), PRIVATE_MODE)?)
-    };
-    write_page().inspect_err(|_| drop(std::fs::remove_file(&path)))
+/// A failure or an interruption leaves no page, since the earlier one would be outdated.
+pub fn write_plant_page(config: &SiteConfig, directory: &Path) -> Result<()> {
+    let path = directory.join(PLANT_PAGE_FILE);
+    std::fs::create_dir_all(directory)?;
+    std::fs::remove_file(&path).ok();
+    write_atomically(&path, render_plant_page(config)?.as_bytes(), PRIVATE_MODE)?;
+    Ok(pessimist_files::inherit_owner(&path)?)
 }

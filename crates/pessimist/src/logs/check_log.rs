@@ -3,11 +3,11 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use pessimist_import::{ImportReport, import_log, insert_signals};
+use pessimist_import::{ImportReport, Warning, WarningKind, import_log, insert_signals};
 use pessimist_site_policy::{Variation, measure_variation};
 use pessimist_site_store::SiteConfig;
 use pessimist_source::{FetchSummary, fetch_history};
-use pessimist_task::{SignalKind, Signals, Task};
+use pessimist_task::{Log, SignalKind, Signals, Task};
 use serde::Serialize;
 
 use super::{load_site_config, select_log_paths, update_config, write_estimated_constants};
@@ -103,8 +103,9 @@ fn check_files(
     let is_agents_log = arguments.logs.is_empty() && !site.data_directory.as_os_str().is_empty();
     let emptied_error = is_agents_log.then(|| pessimist_agent::check_log_paths(&site).1).flatten();
     let mut result = emptied_error.map_or_else(|| import_log(task, &select_log_paths(logs, &site), &plant), Err);
-    if let Ok((_, report)) = &mut result {
+    if let Ok((log, report)) = &mut result {
         plant.report_ignored_entries(task, report);
+        report.warnings.extend(list_limit_warnings(task, log));
         if site.is_enrolled()
             && let Err(error) = pessimist_site_store::record_checked_columns(&site, task)
         {
@@ -133,6 +134,23 @@ fn check_files(
         arguments.output.print_result(&check, || format_check(&check).expect("writing to a string succeeds"))?;
     }
     Ok(result.map(drop)?)
+}
+
+/// Names each setpoint whose limits exclude most of its logged values, as a wrong unit or another plant's limits do.
+fn list_limit_warnings(task: &Task, log: &Log) -> Vec<Warning> {
+    let create_warning = |index: usize| {
+        let is_outside = |&row: &usize| {
+            let (min, max) = log.get_action_range(row, index);
+            !(min..=max).contains(&log.get_action(row)[index])
+        };
+        let rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
+        let (percent, name) =
+            (100 * rows.filter(is_outside).count() / log.count_transitions().max(1), &task.actions[index].name);
+        let message =
+            format!("{percent}% of the logged values of {name} are outside [limits], where advice may be declined");
+        (percent > 50).then(|| Warning { kind: WarningKind::OutsideLimits, column: Some(name.clone()), message })
+    };
+    (0..log.action_count).filter(|&index| !log.is_action_absent[index]).filter_map(create_warning).collect()
 }
 
 fn format_check(

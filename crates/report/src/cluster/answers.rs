@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use maud::{Markup, html};
 use pessimist_ledger::{ChangeKind, HoldReason};
-use pessimist_protocol::wire::SiteReport;
+use pessimist_protocol::wire::{CandidateAssessment, SiteReport};
 
 use super::history::render_change;
 use super::links::Links;
@@ -14,9 +14,12 @@ use super::runs::render_production_answer;
 use super::savings::render_savings_answer;
 use super::sites::render_problem_section;
 use super::snapshot::ClusterSnapshot;
-use crate::format::{format_quantity, format_variant_words};
+use crate::format::{format_interval, format_quantity, format_variant_words};
 use crate::nodes::NodeReport;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
+
+/// The most sites that an answer describes.
+const MAX_DESCRIBED_COUNT: usize = 3;
 
 /// `nodes` is empty in a report.
 pub fn render_answers(snapshot: &ClusterSnapshot, nodes: &[NodeReport], links: &Links) -> Markup {
@@ -28,7 +31,7 @@ pub fn render_answers(snapshot: &ClusterSnapshot, nodes: &[NodeReport], links: &
             (render_savings_answer(snapshot))
             (render_attention_answer(snapshot, nodes, links))
         }
-        (render_problem_section(snapshot, snapshot.sites.iter().collect(), links))
+        (render_problem_section(snapshot, snapshot.list_sites_with_problems(), links))
     }
 }
 
@@ -88,6 +91,11 @@ pub fn render_release_answer(snapshot: &ClusterSnapshot, links: &Links) -> Marku
                 "Since " (render_time(candidate.released_at_ms)) ", the pilots (tag " code { (policy.pilot_tag) } ") have "
                 (links.link_record("release", candidate.release)) ", which is " (links.link_record("version", candidate.version)) "."
             }
+            (render_candidate_progress(
+                &CandidateAssessment::from_reports(policy, &candidate, &snapshot.sites, snapshot.fetched_at_ms),
+                policy.promote_after_seconds,
+                links,
+            ))
         }
         (render_change(snapshot.changes.iter().find(|change| change.release == Some(last_release))))
         @for (policy, sites) in groups.into_iter().filter(|_| last_release > 0) {
@@ -106,11 +114,23 @@ pub fn render_release_answer(snapshot: &ClusterSnapshot, links: &Links) -> Marku
     render_answer("release", "What do the plants run now?", severity, answer, details)
 }
 
+fn render_candidate_progress(assessment: &CandidateAssessment, promote_after_seconds: u64, links: &Links) -> Markup {
+    let CandidateAssessment { pilot_count, passed_count, required_count, waiting_pilots, .. } = assessment;
+    html! {
+        p #promotion {
+            "Its promotion needs " (format_interval(0, promote_after_seconds.saturating_mul(1000))) " in control at "
+            (format_quantity(*required_count as usize, "pilot")) ", and a report of each pilot. So far, " (passed_count)
+            " of " (pilot_count) " have passed."
+        }
+        @for (site, cause) in waiting_pilots.iter().take(MAX_DESCRIBED_COUNT) {
+            p.note { (links.link_site(site)) ": " (render_sentence(cause)) }
+        }
+    }
+}
+
 fn render_attention_answer(snapshot: &ClusterSnapshot, nodes: &[NodeReport], links: &Links) -> Markup {
-    /// The most sites whose problems the summary describes.
-    const MAX_DESCRIBED_COUNT: usize = 3;
-    let sites = snapshot.sites.iter().map(|report| (&report.site.id, snapshot.list_problems(report)));
-    let sites: Vec<_> = sites.filter(|(_, problems)| !problems.is_empty()).collect();
+    let (declining_sites, sites): (Vec<_>, Vec<_>) =
+        snapshot.list_sites_with_problems().into_iter().partition(|report| snapshot.has_only_verdict_problem(report));
     let failing_nodes: Vec<_> = nodes.iter().filter(|node| needs_attention(node, nodes)).collect();
     let restore = snapshot.status.state.restore.as_ref();
     let counts = [(usize::from(restore.is_some()), "restore"), (failing_nodes.len(), "node"), (sites.len(), "plant")];
@@ -136,16 +156,23 @@ fn render_attention_answer(snapshot: &ClusterSnapshot, nodes: &[NodeReport], lin
             }
         }
         @if !failing_nodes.is_empty() { p.live-only { "The cluster still has its quorum." } }
-        @for (site, problems) in sites.iter().take(MAX_DESCRIBED_COUNT) {
-            p { (links.link_site(site)) ": " (render_sentence(&snapshot.qualify_hints(&problems[0].summary))) }
+        @for report in sites.iter().take(MAX_DESCRIBED_COUNT) {
+            @let summary = snapshot.qualify_hints(&snapshot.list_problems(report)[0].summary);
+            p { (links.link_site(&report.site.id)) ": " (render_sentence(&summary)) }
         }
-        @if !sites.is_empty() { p { a href="#problems" { "All problems, and what to do" } } }
+        @if !declining_sites.is_empty() {
+            .line {
+                "Not flagged, but the plant's own check refuses the policy (" (declining_sites.len()) "): "
+                (links.link_sites(declining_sites.iter().map(|report| &report.site.id)))
+            }
+        }
+        @if sites.len() + declining_sites.len() > 0 { p { a href="#problems" { "All problems, and what to do" } } }
         @if subjects.is_empty() { p { "No active plant is silent or flagged, or reports a problem." } }
     };
-    let (severity, answer) = if subjects.is_empty() {
-        (Severity::Success, "Nobody".into())
-    } else {
-        (Severity::Error, subjects.join(" and "))
+    let (severity, answer) = match (subjects.len(), declining_sites.len()) {
+        (0, 0) => (Severity::Success, "Nobody".into()),
+        (0, count) => (Severity::Warning, format!("{} to check", format_quantity(count, "plant"))),
+        _ => (Severity::Error, subjects.join(" and ")),
     };
     render_answer("attention", "Who needs attention?", severity, answer, details)
 }

@@ -15,7 +15,7 @@ use super::local_report::LocalOutput;
 use super::nodes::render_nodes;
 use super::pages::{Page, PageRenderer};
 use crate::nodes::NodeReport;
-use crate::page::{render_page, render_sentence, render_time};
+use crate::page::{render_sentence, render_time, render_with_header};
 
 const NAVIGATION: [(&str, &str); 6] = [
     ("", "Overview"),
@@ -46,6 +46,8 @@ struct CacheEntry {
 pub struct Dashboard {
     renderer: PageRenderer,
     navigation: Markup,
+    /// The selected task's name or, once the cluster is known to have several tasks, the default one's.
+    task_name: Mutex<Option<String>>,
     local_output: Option<LocalOutput>,
     /// The report of `local` describes only that task.
     is_default_task: bool,
@@ -56,12 +58,8 @@ impl Dashboard {
     /// `root` is the path of the overview.
     pub fn new(client: Client, root: String) -> Self {
         Self {
-            navigation: html! {
-                nav {
-                    @if let Some(name) = client.get_selected_task() { b.message #task { (name) } }
-                    @for (path, name) in NAVIGATION { a href={ (root) (path) } { (name) } }
-                }
-            },
+            navigation: html! { @for (path, name) in NAVIGATION { a href={ (root) (path) } { (name) } } },
+            task_name: Mutex::new(client.get_selected_task().map(Into::into)),
             local_output: client.get_credentials().get_directory().and_then(LocalOutput::from_credentials),
             is_default_task: client.get_selected_task().is_none(),
             renderer: PageRenderer::new(client, Links::Dashboard(root)),
@@ -86,12 +84,22 @@ impl Dashboard {
                 None => (StatusCode::BAD_GATEWAY, self.render_last_known(&page)),
             },
         };
-        (status, render_page(&page.format_title(), self.navigation.clone(), Some(REFRESH_INTERVAL), content))
+        (status, self.render_document(&page.format_title(), Some(REFRESH_INTERVAL), content))
+    }
+
+    fn render_document(&self, heading: &str, refresh_interval: Option<Duration>, content: Markup) -> String {
+        let task_name = self.task_name.lock().expect("no holder panics").clone();
+        let title = task_name.as_ref().map_or(heading.into(), |name| format!("{heading}: {name}"));
+        let header = html! {
+            h1 { (heading) }
+            nav { @if let Some(name) = task_name { b.message #task { (name) } } (self.navigation) }
+        };
+        render_with_header(&title, header, refresh_interval, content)
     }
 
     pub fn render_missing_page(&self, cause: &str) -> (StatusCode, String) {
         let content = html! { section { (render_sentence(cause)) " The links above list all that exists." } };
-        (StatusCode::NOT_FOUND, render_page("Page not found", self.navigation.clone(), None, content))
+        (StatusCode::NOT_FOUND, self.render_document("Page not found", None, content))
     }
 
     /// Returns `None` if the cluster fails or is late, and `Some(None)` if it has no such page.
@@ -107,6 +115,12 @@ impl Dashboard {
     async fn refresh_page(self: Arc<Self>, page: Page) -> Option<Option<Markup>> {
         let started_at_ms = get_now_ms();
         let (result, nodes) = self.renderer.render_page(&page).await;
+        if result.is_ok()
+            && self.is_default_task
+            && let Ok(name) = self.renderer.fetch_task_name().await
+        {
+            *self.task_name.lock().expect("no holder panics") = name;
+        }
         let mut cache = self.cache.lock().expect("no holder panics");
         if cache.len() > MAX_CACHED_PAGE_COUNT {
             cache.retain(|page, _| *page == Page::Overview);

@@ -8,12 +8,13 @@ use super::links::Links;
 use super::runs::classify_run;
 use super::sites::format_weight;
 use crate::format::{format_score, format_variant_words};
-use crate::page::{render_cells, render_optional, render_table, render_time};
+use crate::page::{Severity, render_cells, render_optional, render_table, render_time};
 use crate::scores::{describe_gate, rescale_scores};
 
-pub fn render_runs(runs: &[Run], releases: &[Release], links: &Links) -> Markup {
+pub fn render_runs(runs: &[Run], releases: &[Release], stall: Option<(Severity, String)>, links: &Links) -> Markup {
     let rows = runs.iter().map(|run| {
-        let (severity, outcome) = classify_run(run, releases);
+        let (severity, outcome) =
+            stall.clone().filter(|_| run.finished_at_ms.is_none()).unwrap_or_else(|| classify_run(run, releases));
         render_cells![
             links.link_record("run", run.run),
             render_time(run.started_at_ms),

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, MergedUpload, Node};
+use pessimist_ledger::{Evidence, MergedUpload, Node, RoundStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{PageQuery, SiteReport};
 use pessimist_types::{Hash, Release, SiteId, Upload};
@@ -17,10 +17,10 @@ use super::links::Links;
 use super::listing::Listing;
 use super::runs::{render_live_round, render_rounds, render_run_answer, render_scores};
 use super::sites::{
-    get_search_text, render_agent, render_problem_section, render_problems, render_sites, render_uploads,
+    format_weight, get_search_text, render_agent, render_problem_section, render_problems, render_sites, render_uploads,
 };
 use super::snapshot::ClusterSnapshot;
-use super::tasks::render_tasks;
+use super::tasks::{fetch_stall, render_tasks};
 use crate::fetch::{convert_not_found, fetch_changes, fetch_releases, fetch_upload_list};
 use crate::nodes::{NodeReport, inspect_cluster};
 use crate::page::{render_section, render_table};
@@ -121,6 +121,12 @@ impl PageRenderer {
         (result, nodes)
     }
 
+    /// Returns the task's name if the cluster has several tasks.
+    pub async fn fetch_task_name(&self) -> Result<Option<String>> {
+        let status = self.client.get_status().await?;
+        Ok((status.tasks.len() > 1).then_some(status.task_name))
+    }
+
     async fn render_overview(&self, nodes: &mut Vec<NodeReport>) -> Result<Markup> {
         let Self { client, links, .. } = self;
         let known_members = self.known_members.lock().expect("no holder panics").clone();
@@ -128,9 +134,10 @@ impl PageRenderer {
         (status, *nodes) = inspect_cluster(client, &known_members).await?;
         *self.known_members.lock().expect("no holder panics") = status?.nodes;
         let snapshot = ClusterSnapshot::fetch_from_cluster(client).await?;
+        let tasks = render_tasks(client, &snapshot, links).await?;
         let render_rows = |reports| render_sites(&snapshot, reports, links);
         Ok(html! {
-            (render_tasks(&snapshot.status, links))
+            (tasks)
             (render_answers(&snapshot, nodes, links))
             (render_live_round(&snapshot, links))
             (render_section("sites", "Plants", links.render_first_items("sites", snapshot.sites.iter().collect(), render_rows)))
@@ -163,7 +170,13 @@ impl PageRenderer {
     }
 
     async fn render_round(&self, number: u64, listing: &Listing) -> Result<Option<Markup>> {
-        let rounds = self.client.list_rounds(PageQuery { from: Some(number), limit: Some(1) }).await?;
+        let mut rounds = self.client.list_rounds(PageQuery { from: Some(number), limit: Some(1) }).await?;
+        if let Some(round) = rounds.first_mut().filter(|round| round.status == RoundStatus::Open) {
+            let snapshot = ClusterSnapshot::fetch_from_cluster(&self.client).await?;
+            let is_current =
+                snapshot.rounds.last().is_some_and(|last| (last.round, last.status) == (number, round.status));
+            round.missing_sites = is_current.then(|| snapshot.awaited_sites.into_iter().collect());
+        }
         let render_rows =
             |sites: Vec<&SiteId>| render_table(["Plant"], sites.iter().map(|site| [self.links.link_site(site)]));
         Ok(rounds.iter().find(|round| round.round == number).map(|round| {
@@ -184,9 +197,9 @@ impl PageRenderer {
     async fn render_run_list(&self, query: PageQuery) -> Result<Markup> {
         let (runs, releases) =
             tokio::try_join!(self.client.list_runs(query), self.client.list_releases(PageQuery::default()))?;
-        let (runs, older) = split_page(&runs);
+        let (stall, (runs, older)) = (fetch_stall(&self.client, runs.first()).await?, split_page(&runs));
         Ok(html! {
-            section #runs { (render_runs(runs, &releases, &self.links)) (link_older_page(older.map(|run| run.run))) }
+            section #runs { (render_runs(runs, &releases, stall, &self.links)) (link_older_page(older.map(|run| run.run))) }
         })
     }
 
@@ -263,8 +276,10 @@ impl PageRenderer {
         let mut releases = fetch_releases(client, PageQuery::default()).await?;
         releases.retain(|release| release.version == number);
         let table = self.render_release_table(&releases).await?;
-        let get_text =
-            |upload: &MergedUpload| format!("{} {}", upload.site, if upload.evidence.flagged { "flagged" } else { "" });
+        let get_text = |upload: &MergedUpload| {
+            let flag = if upload.evidence.flagged { "flagged" } else { "" };
+            format!("{} {flag} {}", upload.site, format_weight(upload.evidence))
+        };
         Ok(Some(html! {
             section #versions { (render_versions(slice::from_ref(&version), links)) }
             (render_section("releases", "Releases", table))

@@ -1,6 +1,7 @@
 //! What runs at a plant, from its heartbeat.
 
 use maud::{Markup, html};
+use pessimist_ledger::SiteStatus;
 use pessimist_protocol::wire::SiteReport;
 use pessimist_types::Adoption;
 
@@ -21,6 +22,8 @@ enum Operation {
     Vetoed,
     Withdrawn,
     NoPolicy,
+    /// The last heartbeat is outdated, and the plant's lease ends.
+    Revoked,
     Unknown,
 }
 
@@ -38,6 +41,9 @@ impl PolicyState {
     pub const ADOPTED: Self = Self { operation: Operation::Adopted, earlier_release: None, is_held: false };
 
     pub fn from_report(report: &SiteReport, last_release: u64) -> Self {
+        if report.site.status == SiteStatus::Revoked {
+            return Self { operation: Operation::Revoked, earlier_release: None, is_held: false };
+        }
         let Some(health) = &report.health else {
             return Self { operation: Operation::Unknown, earlier_release: None, is_held: false };
         };
@@ -79,6 +85,7 @@ impl PolicyState {
             Operation::Vetoed => "Own controller: vetoed",
             Operation::Withdrawn => "Own controller: withdrawn at the plant",
             Operation::NoPolicy => "Own controller",
+            Operation::Revoked => "Revoked: own controller once its lease ends",
             Operation::Unknown => "Not reported",
         }
     }

@@ -88,18 +88,15 @@ fn get_check_id(snapshot: &ClusterSnapshot) -> &str {
     snapshot.status.run.as_ref().and_then(|run| run.baselines.as_ref()).map_or("", |baselines| &baselines.check_id)
 }
 
-/// Says why the open round cannot reach its quorum, if too few of the awaited sites can upload.
-fn find_stall_cause(snapshot: &ClusterSnapshot) -> Option<String> {
+/// Returns the outcome of the snapshot's run if too few of the awaited sites can upload for its open round's quorum.
+pub fn classify_stall(snapshot: &ClusterSnapshot) -> Option<(Severity, String)> {
     let round = snapshot.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())?;
     let awaited = snapshot.sites.iter().filter(|report| snapshot.awaited_sites.contains(&report.site.id));
     let training_count = awaited.filter(|report| can_train(report, &snapshot.status, snapshot.fetched_at_ms)).count();
     let (able_count, quorum_size) = (round.reported_count + training_count as u32, round.quorum_size);
-    match snapshot.status.live_site_count {
-        live_count if live_count < quorum_size => {
-            Some(format!("{live_count} of {quorum_size} required plants are online"))
-        }
-        _ => (able_count < quorum_size).then(|| format!("{able_count} of {quorum_size} required plants can train")),
-    }
+    let counts = [(snapshot.status.live_site_count, "are online"), (able_count, "can train")];
+    let (count, predicate) = counts.into_iter().find(|&(count, _)| count < quorum_size)?;
+    Some((Severity::Warning, format!("Stalled: {count} of {quorum_size} required plants {predicate}")))
 }
 
 /// Answers for the last production run, so that a later experiment does not hide its outcome.
@@ -135,10 +132,7 @@ pub fn render_run_answer(snapshot: &ClusterSnapshot, links: &Links, footer: Mark
         released_version: run.released_version.or(manual_release.map(|manifest| manifest.version)),
         ..run.clone()
     };
-    let (mut severity, mut answer) = classify_run(run, &snapshot.releases);
-    if let Some(cause) = find_stall_cause(snapshot) {
-        (severity, answer) = (Severity::Warning, format!("Stalled: {cause}"));
-    }
+    let (mut severity, answer) = classify_stall(snapshot).unwrap_or_else(|| classify_run(run, &snapshot.releases));
     let quorum_failures: Vec<_> =
         snapshot.rounds.iter().filter(|round| round.reason == Some(RefusalReason::NoQuorum)).collect();
     if !quorum_failures.is_empty() && severity != Severity::Error {
@@ -157,7 +151,7 @@ pub fn render_run_answer(snapshot: &ClusterSnapshot, links: &Links, footer: Mark
         }
         @if let Some((best, earlier)) = run.best.zip(run.released_baseline) {
             p {
-                "Its best policy, " (links.link_record("version", best.version)) ", "
+                "It selected " (links.link_record("version", best.version)) ", which "
                 (compare_scores(get_check_id(snapshot), [best.score, earlier.score])) " for the earlier release, "
                 (links.link_record("version", earlier.version)) "."
             }
@@ -222,7 +216,7 @@ pub fn render_scores(snapshot: &ClusterSnapshot, best_plant_score: Option<f64>) 
     let levels = [
         ("Today's operation", "neutral", is_fleet.then_some(FLEET_BASELINE_SCORE)),
         (
-            "The earlier release",
+            if is_fleet { "The earlier release, in the last round" } else { "The earlier release" },
             "warning",
             snapshot.status.run.as_ref().and_then(|run| Some(run.released_baseline?.score)),
         ),
@@ -253,7 +247,8 @@ pub fn render_scores(snapshot: &ClusterSnapshot, best_plant_score: Option<f64>) 
         (render_chart(Chart { x_label: "Round", x_scale: Scale::Integer, y_label, layers }))
         p.note {
             @if is_fleet {
-                "The fleet check ranks the candidates from the plants' summaries, to choose the release. Its points "
+                "The fleet check scores the candidates from the plants' summaries. Each round has its own summaries, so "
+                "rounds differ by chance, and the run selects a late version rather than the highest. Points "
                 "are not a saving: each plant estimates that from its whole log, and a trial measures it."
             } @else {
                 "Scores are from the task's reference check, and higher is better. A rise from the first rounds, in "

@@ -100,7 +100,7 @@ pub fn render_savings_answer(snapshot: &ClusterSnapshot) -> Markup {
                     (format_rate(baseline)) " in the trials' baseline blocks."
                 }
             } @else if snapshot.iterate_plants().flat_map(|report| &report.health).any(|health| health.has_trial) {
-                "nothing yet. No plant's log holds enough of its trial."
+                "nothing yet. No plant's trial has a figure, and each plant's own page says why."
             } @else { "nothing yet. It needs a trial at a plant." }
         }
         p #estimated {

@@ -22,11 +22,12 @@ pub fn format_weight(evidence: Evidence) -> String {
     if is_excluded(evidence) { "excluded".into() } else { format!("{:.1}%", 100.0 * evidence.weight) }
 }
 
-/// Returns what a search looks at: the site's name, state, policy, tags, mode, agent version and problems.
+/// Returns what a search looks at: the site's name, state, policy, weight, tags, mode, agent version and problems.
 pub fn get_search_text(snapshot: &ClusterSnapshot, report: &SiteReport) -> String {
     let policy = PolicyState::from_report(report, snapshot.status.get_site_release(&report.site));
     let mut parts = vec![report.site.id.to_string(), format_variant_words(report.site.status), policy.format_label()];
     parts.extend(report.health.as_ref().map(|health| health.agent_version.clone()));
+    parts.extend(report.site.statistics.last_evidence.map(format_weight));
     parts.extend(report.site.tags.iter().cloned());
     parts.extend(report.health.as_ref().and_then(|health| Some(format!("mode {}", health.mode?.as_str()))));
     parts.extend(
@@ -94,7 +95,10 @@ pub fn render_sites<'a>(
                 (render_optional(health.and_then(|health| Some(health.mode?.as_str()))))
                 @if let Some(health) = health { .note.message { "agent " (health.agent_version) } }
             },
-            render_optional(measured.map(format_percent_interval)),
+            match measured {
+                None if health.is_some_and(|health| health.has_trial) => html! { .note { "no figure; its own page says why" } },
+                _ => render_optional(measured.map(format_percent_interval)),
+            },
             render_optional(
                 health.and_then(|health| health.estimated_gain_percent).map(|percent| format!("{:.1}%", percent.mean))
             ),

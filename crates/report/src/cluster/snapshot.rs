@@ -94,8 +94,19 @@ impl ClusterSnapshot {
         problems
     }
 
+    /// Flagged sites are first. Those that only decline their policy and unused invitations are last.
     pub(super) fn list_sites_with_problems(&self) -> Vec<&SiteReport> {
-        self.sites.iter().filter(|report| !self.list_problems(report).is_empty()).collect()
+        let mut reports: Vec<_> = self.sites.iter().filter(|report| !self.list_problems(report).is_empty()).collect();
+        reports.sort_by_cached_key(|report| {
+            let is_flagged = report.site.statistics.last_evidence.is_some_and(|evidence| evidence.flagged);
+            (report.site.status == SiteStatus::Invited, !is_flagged, self.has_only_verdict_problem(report))
+        });
+        reports
+    }
+
+    /// Returns whether a site with problems has none that `pessimist status` lists.
+    pub(super) fn has_only_verdict_problem(&self, report: &SiteReport) -> bool {
+        list_site_problems(report, &self.status, self.fetched_at_ms).is_empty()
     }
 
     /// Returns the sites that receive releases.

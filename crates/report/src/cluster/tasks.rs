@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use axum::http::StatusCode;
+use futures::future::try_join_all;
 use maud::{Markup, html};
+use pessimist_ledger::Run;
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::ClusterStatus;
 
 use super::dashboard::{Dashboard, REPLY_TIMEOUT};
 use super::links::Links;
 use super::listing::Listing;
-use super::runs::classify_run;
+use super::runs::{classify_run, classify_stall};
+use super::snapshot::ClusterSnapshot;
 use crate::fetch::convert_not_found;
 use crate::format::format_count;
-use crate::page::{render_cells, render_optional, render_section, render_table};
+use crate::page::{Severity, render_cells, render_optional, render_section, render_table};
 
 const TASK_PREFIX: &str = "tasks/";
 
@@ -31,15 +33,20 @@ fn split_task_path(path: &str) -> Option<(String, &str)> {
 }
 
 /// Is empty for a cluster with one task.
-pub fn render_tasks(status: &ClusterStatus, links: &Links) -> Markup {
-    let (Links::Dashboard(root), 2..) = (links, status.tasks.len()) else { return html! {} };
-    let rows = status.tasks.iter().map(|task| {
+pub async fn render_tasks(client: &Client, snapshot: &ClusterSnapshot, links: &Links) -> anyhow::Result<Markup> {
+    let status = &snapshot.status;
+    let (Links::Dashboard(root), 2..) = (links, status.tasks.len()) else { return Ok(html! {}) };
+    let stalls = try_join_all(status.tasks.iter().map(async |task| match task.name == status.task_name {
+        true => Ok(classify_stall(snapshot)),
+        false => fetch_stall(&client.select_task(Some(&task.name)), task.run.as_ref()).await,
+    }));
+    let rows = status.tasks.iter().zip(stalls.await?).map(|(task, stall)| {
         let root = format_task_root(root, &task.name);
         // The task's own overview also says whether a release was taken back.
         let run = task.run.as_ref().filter(|run| run.released_version.is_none_or(|version| {
             task.release.is_some_and(|release| release.version == version)
         }));
-        let outcome = run.map(|run| classify_run(run, &[])).map(|(severity, outcome)| severity.render_text(outcome));
+        let outcome = stall.or(run.map(|run| classify_run(run, &[]))).map(|(severity, outcome)| severity.render_text(outcome));
         let links = Links::Dashboard(root.clone());
         render_cells![
             html! {
@@ -61,7 +68,15 @@ pub fn render_tasks(status: &ClusterStatus, links: &Links) -> Markup {
         (render_table(["Task", "Active plants", "Last run", "Released", "Schedule"], rows))
         p.note.message { "The rest of this page is about " b { (status.task_name) } "." }
     };
-    render_section("tasks", "Tasks", content)
+    Ok(render_section("tasks", "Tasks", content))
+}
+
+/// [`classify_stall`] for the last `run` of the client's task. Only an active run takes a snapshot.
+pub async fn fetch_stall(client: &Client, run: Option<&Run>) -> anyhow::Result<Option<(Severity, String)>> {
+    if run.is_none_or(|run| run.finished_at_ms.is_some()) {
+        return Ok(None);
+    }
+    Ok(classify_stall(&ClusterSnapshot::fetch_from_cluster(client).await?))
 }
 
 /// The dashboard of the client's task, and those of the tasks that a reader has opened.

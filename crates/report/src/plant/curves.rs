@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use maud::{Markup, html};
+use pessimist_constraint::Side;
 use pessimist_nn::Matrix;
 use pessimist_site_policy::{Assessment, SitePolicy};
 use pessimist_stats::{compute_correlation, compute_mean};
@@ -38,7 +39,8 @@ pub fn render_curves(plant: &Plant, policy: &SitePolicy) -> Result<Markup> {
         }
         p.note {
             "The lines are means over the logged conditions, and today's is a fit of the plant's own controller. "
-            "Without a trial, an adopted policy stays in the range that the plant's own log supports."
+            "The policy's is estimated for the settled plant. Without a trial, an adopted policy stays within the "
+            "logged setpoints, or within the limits that the log shows for the constraints."
             @if is_exploring(plant, policy) {
                 " The trial moves toward the learner's proposal as far as the supervisor allows, and varies the "
                 "setpoints. The logged points show what it did."
@@ -66,9 +68,21 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
         };
         rows.iter().enumerate().map(convert_action).collect()
     };
-    let [today, bounded, proposed, lower, upper] =
-        [&assessment.baseline, &assessment.action, &assessment.shared, &assessment.lower, &assessment.upper]
-            .map(list_setpoints);
+    // A logged state with a wide margin, such as an overheated room, permits a setpoint that the limit's feedback takes
+    // back as the margin shrinks.
+    let settle_actions = |actions: &Matrix| {
+        Matrix::from_fn(rows.len(), log.action_count, |index, column| {
+            let [min, max] = Side::ALL.map(|side| {
+                let (observation, baseline) = (log.get_observation(rows[index]), assessment.baseline[(index, column)]);
+                let limit = policy.get_critic().find_steady_limit(column, side, observation, baseline);
+                if policy.has_open_side(column) { limit } else { side.get_sign() * f32::MAX }
+            });
+            actions[(index, column)].min(max).max(min)
+        })
+    };
+    let [today, proposed] = [&assessment.baseline, &assessment.shared].map(list_setpoints);
+    let [bounded, lower, upper] = [&assessment.action, &assessment.lower, &assessment.upper]
+        .map(|actions| list_setpoints(&settle_actions(actions)));
     let list_observations =
         |column: usize| -> Vec<f64> { rows.iter().map(|&row| log.get_observation(row)[column].into()).collect() };
     let candidates = (0..log.observation_count).map(|column| {
@@ -95,7 +109,7 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
     let layers = vec![
         (logged_label.as_str(), "logged", Shape::Points(logged.collect())),
         (
-            "Supported by the log",
+            "Permitted by the log",
             "policy",
             Shape::Band(bins.iter().map(|&[x, .., lower, upper]| [x, lower, upper]).collect()),
         ),

@@ -50,7 +50,7 @@ pub fn report_plant(
     };
     let assignments = TrialAssignments::load_files(source, task, &log)?.with_context(|| {
         let cause = match source.config {
-            None => "the config has no [trial] whose dither the log could show; run `advise --live` or `control`",
+            None => "no policy has acted: that takes `advise --live` or `control`, with an adopted policy or a [trial]",
             Some(_) if site_id.is_none() && !policy_path.exists() => "neither does the policy that names the site",
             Some(_) => "the log shows no trial's dither; if a trial ran without one, give --trial-start",
         };
