@@ -14,6 +14,7 @@ from playwright.sync_api import expect
 from test_dashboard import A4_WIDTH_PIXELS, check_answer, serve_dashboard
 from test_local_rollback import OPTIONS, create_task
 
+from tools.harness.cluster import wait_until
 from tools.harness.https import send_request
 
 pytestmark, page, fleet = test_dashboard.pytestmark, test_dashboard.page, test_dashboard.fleet
@@ -252,6 +253,7 @@ def test_open_rounds_page_names_the_missing_plants(one_replica_fleet, page):
     for name in ("south", "west"):
         (fleet.root / name / "logs/log.csv").write_text("timestamp\n")
     fleet.start_run(1000)
+    wait_until(lambda: fleet.run_command("status")["round"], "the first round")
     with serve_dashboard(fleet.binary, fleet.root) as url:
         page.goto(url + "rounds/1")
         expect(page.locator("#sites tbody td")).to_have_text(["south", "west"])

@@ -10,7 +10,7 @@ The smoother's filter also whitens two moving averages of the advised time, of 0
 
 | Standard score | Effect |
 |---|---|
-| Over 2 | The own controller gets six blocks in a row, in every twelve. Fouling fades in them, and a price stays |
+| Over 2, for a cost above the measured gain | The own controller gets six blocks in a row, in every twelve. Fouling fades in them, and a price stays |
 | Over 3 | `savings` gives no figure |
 | Over 4 | Each advised hour is charged the whole cost that it will cause. Otherwise the tail during a pause would be free |
 

@@ -61,9 +61,10 @@ pub(super) struct LastingCostTest {
 }
 
 impl LastingCostTest {
-    pub fn advance_time(&mut self, block_count: f64, cost: LastingCost) {
+    /// A cost below the measured relative `gain` harms nobody, and is not worth a test.
+    pub fn advance_time(&mut self, block_count: f64, cost: LastingCost, gain: f64) {
         self.remaining_block_count = (self.remaining_block_count - block_count).max(0.0);
-        if self.remaining_block_count == 0.0 && cost.get_fraction(MIN_SUSPECTED_SCORE).is_some() {
+        if self.remaining_block_count == 0.0 && cost.get_fraction(MIN_SUSPECTED_SCORE) > Some(gain) {
             self.remaining_block_count = 2.0 * TEST_BLOCK_COUNT;
         }
     }

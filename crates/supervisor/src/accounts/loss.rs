@@ -193,7 +193,8 @@ impl LossAccount {
         if is_due && reward.later_step_count == 0 {
             self.complete_sample(parameters, step_index);
         }
-        self.lasting_cost_test.advance_time(hours / parameters.get_block_hours(), self.smoother.lasting_cost);
+        let (block_count, gain) = (hours / parameters.get_block_hours(), -self.measured.recent_loss);
+        self.lasting_cost_test.advance_time(block_count, self.smoother.lasting_cost, gain);
         self.is_loss_suspected |= is_charged && self.debts.exceeds_capacity(1.0);
         is_alarm
     }
