@@ -90,6 +90,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [comfort-violations](decisions/supervisor/comfort-violations.md): Comfort violations from delayed effects
 - [frozen-sensors](decisions/supervisor/frozen-sensors.md): When a constant reading is a fault
 - [handover](decisions/supervisor/handover.md): A ramped setpoint returns first
+- [lasting-cost](decisions/supervisor/lasting-cost.md): A suspected lasting cost gets long baseline blocks
 - [loss-smoother](decisions/supervisor/loss-smoother.md): The loss is estimated by a Kalman smoother
 - [measured-savings](decisions/supervisor/measured-savings.md): Measuring a saving for any period
 - [period-report](decisions/supervisor/period-report.md): The report for a period
@@ -179,9 +180,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [far-shifted-quarter-without-roles](bugs/open/bug-far-shifted-quarter-without-roles.md): A quarter that logs its setpoints far too low can ruin the shared policy
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
+- [noise-hides-lasting-cost](bugs/open/bug-noise-hides-lasting-cost.md): Noise hides a cost that builds up over days (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
@@ -917,6 +918,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [former-equipment-hides-violation-rise](bugs/fixed/supervisor/bug-former-equipment-hides-violation-rise.md): The former equipment's rows hid a rise of violations
 - [full-disk-records-policy-blocks](bugs/fixed/supervisor/bug-full-disk-records-policy-blocks.md): A trial recorded blocks in which a failed save declined every step
 - [future-row-resets-supervisor](bugs/fixed/supervisor/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets
+- [harm-outlasts-settling-time](bugs/fixed/supervisor/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passed as a saving
 - [held-feed-without-meter](bugs/fixed/supervisor/bug-held-feed-without-meter.md): A held live feed without its meter got no answer
 - [held-long-feed-sums-uneven-steps](bugs/fixed/supervisor/bug-held-long-feed-sums-uneven-steps.md): A held long feed summed rewards over uneven steps
 - [hourly-feed-stretches-accounts](bugs/fixed/supervisor/bug-hourly-feed-stretches-accounts.md): An hourly feed stretched the accounts twelvefold
@@ -958,6 +960,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [opc-ua-empty-certificate](bugs/fixed/supervisor/bug-opc-ua-empty-certificate.md): A failed write of the trusted certificate blocks OPC UA for good
 - [operator-overridden](bugs/fixed/supervisor/bug-operator-overridden.md): Without a trial, advice overrode an operator
 - [overlapping-feed-hides-frozen-meter](bugs/fixed/supervisor/bug-overlapping-feed-hides-frozen-meter.md): A feed that repeats the last hour hid a frozen meter
+- [pages-and-messages-mislead](bugs/fixed/supervisor/bug-pages-and-messages-mislead.md): Pages and messages that misled
 - [pages-misdescribe-tasks-pilots-and-uploads](bugs/fixed/supervisor/bug-pages-misdescribe-tasks-pilots-and-uploads.md): Pages misdescribed a second task, the pilots and an upload
 - [pinned-action-overrides-operator](bugs/fixed/supervisor/bug-pinned-action-overrides-operator.md): A pinned action overrode the operator
 - [piped-history-spends-budgets](bugs/fixed/supervisor/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets
@@ -1011,6 +1014,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [stop-between-rows-counts-as-violation](bugs/fixed/supervisor/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (a limit)
 - [stop-within-a-step-is-free](bugs/fixed/supervisor/bug-stop-within-a-step-is-free.md): A stop that ended before the next step spent no allowance
 - [supervisor-blind-while-disabled](bugs/fixed/supervisor/bug-supervisor-blind-while-disabled.md): The supervisor saw nothing while `enable` was off
+- [task-edit-applies-control-mode](bugs/fixed/supervisor/bug-task-edit-applies-control-mode.md): A changed task made a service in shadow mode take control
 - [trial-bypassed-safeguards](bugs/fixed/supervisor/bug-trial-bypassed-safeguards.md): A trial bypassed the safeguards
 - [trial-lost-when-series-is-named](bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md): A trial's earlier blocks vanish once the live rows name their series
 - [trial-stuck-after-future-timestamp](bugs/fixed/supervisor/bug-trial-stuck-after-future-timestamp.md): One future timestamp stopped a trial for good

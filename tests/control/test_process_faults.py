@@ -1,4 +1,4 @@
-"""Kills, pauses and disconnects `control` and `advise --live`, and checks every setpoint against the absolute limits."""
+"""Kills, pauses and disconnects `control` and `advise --live`, and checks each setpoint against the limits."""
 
 import asyncio
 import json
@@ -27,7 +27,7 @@ def list_faults(generator):
 
 
 def check_setpoints(directory, followed_steps):
-    """`followed_steps` has the Unix time, the setpoint in force and the setpoint of each step that the plant followed."""
+    """Each of `followed_steps` is a Unix time, the setpoint in force, and the setpoint that the plant followed."""
     assert len(followed_steps) >= 2 * FAULT_COUNT
     assert any(setpoint < MIN_SETPOINT + 0.11 for *_, setpoint in followed_steps), "the minimum never applied"
     for _, in_force, setpoint in followed_steps:
