@@ -148,6 +148,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [figures-of-earlier-builds](measurements/figures-of-earlier-builds.md): Figures of earlier builds
 - [first-round](measurements/first-round.md): Where the first round of 120 sites goes
 - [frozen-sensor-table](measurements/frozen-sensor-table.md): Measuring the check for frozen sensors
+- [memory-of-long-runs](measurements/memory-of-long-runs.md): A node's memory in a long run
 - [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
@@ -476,6 +477,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-rollback-after-restore](bugs/fixed/cluster/bug-second-rollback-after-restore.md): After a restore, a second rollback released what the first had undone
 - [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
 - [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
+- [shard-removal-leaves-one-copy](bugs/fixed/cluster/bug-shard-removal-leaves-one-copy.md): Uploads that arrived during a shard's removal lost a copy
 - [shared-uplink-collapses-uploads](bugs/fixed/cluster/bug-shared-uplink-collapses-uploads.md): Hosted sites that shared a slow uplink stalled their uploads
 - [signing-key-not-rotated](bugs/fixed/cluster/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8)
 - [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages

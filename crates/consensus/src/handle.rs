@@ -122,7 +122,11 @@ impl Consensus {
             )));
         }
         self.wait_for_read_barrier().await?;
-        self.change_membership(MembershipChange::Admit { peer, role }, self.get_status().applied_index).await
+        let Status { members, applied_index, .. } = self.get_status();
+        if let Some(worker) = members.iter().find(|member| member.peer == peer && member.role == Role::Worker) {
+            self.propose_command(Command::SetWorkerLeaving { id: worker.id, is_leaving: false }).await?;
+        }
+        self.change_membership(MembershipChange::Admit { peer, role }, applied_index).await
     }
 
     /// Removes the replica or worker `name`, after the blob hook has confirmed the copies on the remaining voters.
@@ -130,6 +134,11 @@ impl Consensus {
     pub async fn remove_node(&self, name: &str) -> Result<(), Error> {
         self.wait_for_read_barrier().await?;
         let Status { mut members, applied_index, .. } = self.get_status();
+        // An upload that arrives during the copying must not depend on the worker. A voter needs no such mark, since
+        // a majority without it still has a copy more than the smaller membership can lose.
+        if let Some(worker) = members.iter().find(|member| member.peer.name == name && member.role == Role::Worker) {
+            self.propose_command(Command::SetWorkerLeaving { id: worker.id, is_leaving: true }).await?;
+        }
         members.retain(|member| member.is_holder && member.peer.name != name);
         if !members.iter().any(|member| member.is_voter) {
             return Err(Error::InvalidRequest(format!("{name:?} is the only voter and cannot be removed")));

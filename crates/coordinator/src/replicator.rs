@@ -58,11 +58,14 @@ impl BlobReplicator {
     ///
     /// A shard's uploads go to shards, and to voters only in place of shards that do not respond.
     fn list_candidate_nodes(&self, key: BlobKey) -> Result<(Vec<Node>, usize)> {
-        let (mut nodes, own_id) =
-            (self.ledger.read_snapshot(|ledger| ledger.list_nodes())?, self.ledger.get_node_id()?);
+        let (mut nodes, leaving_ids) =
+            self.ledger.read_snapshot(|ledger| Ok((ledger.list_nodes()?, ledger.list_leaving_workers()?)))?;
+        let own_id = self.ledger.get_node_id()?;
         let is_sharded = self.peers.is_own_node_shard() && key.round.is_some();
-        let is_counted =
-            |node: &Node| if is_sharded { self.peers.can_hold_uploads(node) } else { node.role == NodeRole::Voter };
+        let is_counted = |node: &Node| match is_sharded {
+            true => self.peers.can_hold_uploads(node) && !leaving_ids.contains(&node.id),
+            false => node.role == NodeRole::Voter,
+        };
         nodes.retain(|node| is_counted(node) || node.id == own_id);
         // Any other node keeps a copy so that it can score the upload. That copy is extra, since it can fail with f
         // voters.

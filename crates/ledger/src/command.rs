@@ -254,6 +254,11 @@ pub enum Command {
         uploads: Vec<(SiteId, u64)>,
         now_ms: u64,
     },
+    /// While a worker is leaving, its copy of a new upload does not count.
+    SetWorkerLeaving {
+        id: NodeId,
+        is_leaving: bool,
+    },
 }
 
 impl Command {

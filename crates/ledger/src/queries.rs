@@ -10,9 +10,9 @@ use crate::history::{HISTORY_FILES, LAST_MOVED_UPLOADS, get_moved_record, get_ve
 use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Change, EvidenceQueries, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore, Revision,
-    Revocation, Round, RoundBase, RoundStatus, Run, RunSpec, Schedule, Site, StagingQueries, StoreError, StoreResult,
-    Subject, TaskId, TaskQueries, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
+    Blob, BlobKind, Change, EvidenceQueries, LedgerState, Manifest, MergedUpload, Node, NodeId, Order, ReadStore,
+    Revision, Revocation, Round, RoundBase, RoundStatus, Run, RunSpec, Schedule, Site, StagingQueries, StoreError,
+    StoreResult, Subject, TaskId, TaskQueries, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -56,6 +56,17 @@ pub trait Queries: ReadStore {
         }
         let mut nodes = self.list_nodes()?;
         nodes.retain(|node| blob.holders.contains(&node.id) || former_names.contains(&node.name));
+        Ok(nodes)
+    }
+
+    fn list_leaving_workers(&self) -> StoreResult<Vec<NodeId>> {
+        Ok(tables::LEAVING_WORKERS.get_record(self, &())?.unwrap_or_default())
+    }
+
+    /// Returns the nodes without the leaving workers, on which no new copy may depend.
+    fn list_remaining_nodes(&self) -> StoreResult<Vec<Node>> {
+        let (mut nodes, leaving_ids) = (self.list_nodes()?, self.list_leaving_workers()?);
+        nodes.retain(|node| !leaving_ids.contains(&node.id));
         Ok(nodes)
     }
 

@@ -160,6 +160,7 @@ impl Command {
             // No administrator's request holds the following. Where one changes a subject, its handler records that.
             Self::SetReplicas { .. }
             | Self::UpdateHolders { .. }
+            | Self::SetWorkerLeaving { .. }
             | Self::EnrolSite { .. }
             | Self::RenewCertificate { .. }
             | Self::PublishInitialVersion { .. }

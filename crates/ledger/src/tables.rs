@@ -106,6 +106,8 @@ pub const ABANDONED_ROWS: Table<Hash, (Generation, Vec<u8>, Vec<u8>)> = Table::n
 pub const APPLIED_REVERSALS: Table<(u64, u64), ()> = Table::new(58);
 /// The earlier state of the decision rows that a recovery has written itself, by their keys.
 pub const UNRECORDED_ROWS: Table<Vec<u8>, Row> = Table::new(59);
+/// The workers whose removal has begun.
+pub const LEAVING_WORKERS: Table<(), Vec<u64>> = Table::new(115);
 /// The name of each node ID that has left the membership. A node that rejoins under a new ID can still have its files.
 pub const FORMER_NODES: Table<u64, String> = Table::new(119);
 /// The index of the last decision of which the replicas of release 0.4.0 can have computed different hashes.
@@ -151,6 +153,7 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         AWAITED_WITNESSES.prefix,
         WEBHOOK.prefix,
         NOTIFICATIONS.prefix,
+        LEAVING_WORKERS.prefix,
         FORMER_NODES.prefix,
         LAST_AMBIGUOUS_DECISION.prefix,
         TASK_PREFIX,

@@ -260,7 +260,7 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
 /// Returns the pending uploads that too few of the reachable voters and shards hold, and all voters and shards.
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
-        let mut nodes = ledger.list_nodes()?;
+        let mut nodes = ledger.list_remaining_nodes()?;
         nodes.retain(|node| coordinator.peers.can_hold_uploads(node));
         let peers = nodes.iter().map(|node| (node.id, coordinator.peers.get_node_peer(node)));
         let reachable: Vec<_> = (peers.filter(|(_, peer)| peer.health.is_reachable()))

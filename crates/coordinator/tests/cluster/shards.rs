@@ -13,8 +13,8 @@ use crate::uploads::{format_upload_path, put_upload};
 
 const REPLICA_COUNT: usize = 3;
 
-async fn start_cluster(shard_count: usize, site_count: usize) -> Cluster {
-    let cluster = Cluster::start_with(REPLICA_COUNT, shard_count, site_count, |config| {
+async fn start_cluster(replica_count: usize, shard_count: usize, site_count: usize) -> Cluster {
+    let cluster = Cluster::start_with(replica_count, shard_count, site_count, |config| {
         config.shard = config.get_own_node().unwrap().worker;
     })
     .await;
@@ -30,7 +30,7 @@ async fn start_cluster(shard_count: usize, site_count: usize) -> Cluster {
 
 #[tokio::test]
 async fn sites_and_their_uploads_move_to_the_shards_and_administrators_do_not() {
-    let cluster = start_cluster(2, 160).await;
+    let cluster = start_cluster(REPLICA_COUNT, 2, 160).await;
     let status = cluster.call_node(&cluster.administrator, REPLICA_COUNT, "GET", "/v1/status", Bytes::new()).await;
     assert_eq!(status.unwrap_err().code, ErrorCode::Unavailable);
 
@@ -49,7 +49,7 @@ async fn sites_and_their_uploads_move_to_the_shards_and_administrators_do_not() 
 
 #[tokio::test]
 async fn site_of_a_large_fleet_multiplexes_its_requests_and_leaves_a_stopped_node() {
-    let mut cluster = start_cluster(1, 1).await;
+    let mut cluster = start_cluster(REPLICA_COUNT, 1, 1).await;
     cluster.administrator.register_sites((0..1000).map(get_site_id).collect()).await.unwrap();
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
@@ -70,7 +70,7 @@ async fn site_of_a_large_fleet_multiplexes_its_requests_and_leaves_a_stopped_nod
 
 #[tokio::test]
 async fn uploads_of_a_lost_shard_are_merged_and_its_sites_continue() {
-    let mut cluster = start_cluster(2, 10).await;
+    let mut cluster = start_cluster(REPLICA_COUNT, 2, 10).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let send_upload = async |cluster: &Cluster, site_index, node_index| {
@@ -89,4 +89,28 @@ async fn uploads_of_a_lost_shard_are_merged_and_its_sites_continue() {
         let upload = cluster.sites[site_index].get_upload(&get_site_id(site_index), 1).await.unwrap();
         assert_eq!(upload.status, UploadStatus::Merged);
     }
+}
+
+#[tokio::test]
+async fn upload_gets_all_its_copies_elsewhere_once_the_removal_of_its_shard_has_begun() {
+    let mut cluster = start_cluster(1, 1, 10).await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let send_to_shard = async |cluster: &Cluster, site_index| {
+        let bytes = cluster.create_tensors(site_index, &round).await.to_bytes();
+        put_upload(cluster, 1, site_index, &format_upload_path(site_index, 1, &bytes), &bytes).await.unwrap()
+    };
+    // A slow write is repeated on the replica.
+    let mut site_indexes = 1..;
+    wait_until("an upload is only on the shard", async || {
+        (cluster.list_holders(&send_to_shard(&cluster, site_indexes.next().unwrap()).await) == [1]).then_some(())
+    })
+    .await;
+    cluster.stop_node(1);
+    // The removal cannot finish while the only copy is unreachable.
+    let path = format!("/v1/nodes/{}", cluster.configs[1].name);
+    cluster.call_node(&cluster.administrator, 0, "DELETE", &path, Bytes::new()).await.unwrap_err();
+    cluster.start_node(1);
+    cluster.wait_until_ready(1).await;
+    assert_eq!(cluster.list_holders(&send_to_shard(&cluster, 0).await), [0, 1]);
 }

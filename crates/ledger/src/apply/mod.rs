@@ -135,12 +135,14 @@ impl Ledger<'_> {
     /// Refuses what a stopped or recovering cluster must not decide.
     fn check_permitted(&self, command: &Command) -> Outcome<()> {
         use Command::{
-            AdministratorRequest, ByAdministrator, Recovery, SetReplicas, SetSchedule, Task, UpdateHolders, Upgrade,
+            AdministratorRequest, ByAdministrator, Recovery, SetReplicas, SetSchedule, SetWorkerLeaving, Task,
+            UpdateHolders, Upgrade,
         };
         match (command, &self.state.lost_decision) {
             (
                 SetReplicas { .. }
                 | UpdateHolders { .. }
+                | SetWorkerLeaving { .. }
                 | Upgrade { .. }
                 | ByAdministrator { .. }
                 | AdministratorRequest(_),
@@ -161,6 +163,7 @@ impl Ledger<'_> {
         match command {
             Command::SetReplicas { replicas } => self.set_replicas(replicas)?,
             Command::UpdateHolders { hash, added, removed } => self.update_holders(hash, &added, &removed)?,
+            Command::SetWorkerLeaving { id, is_leaving } => self.set_worker_leaving(id, is_leaving)?,
             Command::RegisterSites { sites } => self.register_sites(sites)?,
             Command::InviteSite { site, token } => return self.invite_site(site, token).map(Response::Site),
             Command::EnrolSite { site, token_hash, certificate, now_ms } => {

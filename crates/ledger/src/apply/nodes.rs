@@ -3,7 +3,7 @@
 use pessimist_types::Hash;
 
 use super::{Ledger, Outcome};
-use crate::tables::{BLOB_KINDS, FORMER_NODES, NODES, get_blob_table};
+use crate::tables::{BLOB_KINDS, FORMER_NODES, LEAVING_WORKERS, NODES, get_blob_table};
 use crate::{
     Blob, BlobKind, ClusterVersion, CommandError, FORMAT_VERSION, LedgerState, Node, NodeId, NodeRole, Queries,
     count_required_copies,
@@ -26,6 +26,13 @@ impl Ledger<'_> {
         Ok(NODES.put_record(self.store, &(), &nodes)?)
     }
 
+    pub(super) fn set_worker_leaving(&mut self, id: NodeId, is_leaving: bool) -> Outcome<()> {
+        let (mut workers, earlier_ids) = (self.store.list_nodes()?, self.store.list_leaving_workers()?);
+        workers.retain(|node| node.role == NodeRole::Worker);
+        workers.retain(|node| if node.id == id { is_leaving } else { earlier_ids.contains(&node.id) });
+        Ok(LEAVING_WORKERS.put_record(self.store, &(), &workers.iter().map(|node| node.id).collect())?)
+    }
+
     pub(super) fn update_holders(&mut self, hash: Hash, added: &[NodeId], removed: &[NodeId]) -> Outcome<()> {
         for kind in BLOB_KINDS {
             if let Some(mut blob) = get_blob_table(kind).get_record(self.store, &hash)? {
@@ -39,7 +46,7 @@ impl Ledger<'_> {
 
     /// Checks that `blob` survives the loss of a minority. Workers count only for uploads.
     pub(super) fn check_copies(&self, kind: BlobKind, blob: &Blob) -> Outcome<()> {
-        let nodes = self.store.list_nodes()?;
+        let nodes = self.store.list_remaining_nodes()?;
         let is_holder = |node: &&Node| {
             let keeps_copies = matches!(node.role, NodeRole::Voter | NodeRole::Learner);
             blob.holders.contains(&node.id)

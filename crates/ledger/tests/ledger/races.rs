@@ -118,6 +118,22 @@ fn worker_may_hold_an_upload_but_not_a_model() {
 }
 
 #[test]
+fn new_upload_cannot_depend_on_a_leaving_worker() {
+    let mut ledger = Harness::with_open_round(5);
+    let mut replicas = ledger.store.list_nodes().unwrap();
+    replicas[1].role = NodeRole::Worker;
+    ledger.apply_valid(Command::SetReplicas { replicas });
+    // The mark does not apply to the voter 1.
+    for id in [2, 1] {
+        ledger.apply_valid(Command::SetWorkerLeaving { id, is_leaving: true });
+    }
+    let error = ledger.apply_invalid(ledger.create_upload(ledger.create_header(0, 1)));
+    assert_eq!(error, CommandError::TooFewCopies { actual: 1, required: 2 });
+    ledger.apply_valid(Command::SetWorkerLeaving { id: 2, is_leaving: false });
+    ledger.record_uploads(0..1);
+}
+
+#[test]
 fn repair_that_commits_after_the_merge_does_not_revive_the_blob() {
     let mut ledger = Harness::with_open_round(5);
     let hash = ledger.record_upload(0, 1).receipt.hash;
