@@ -181,6 +181,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [far-shifted-quarter-without-roles](bugs/open/bug-far-shifted-quarter-without-roles.md): A quarter that logs its setpoints far too low can ruin the shared policy
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
+- [gradient-ratio-gives-private-price](bugs/open/bug-gradient-ratio-gives-private-price.md): The ratio of two gradients gives a private price
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
 - [noise-hides-lasting-cost](bugs/open/bug-noise-hides-lasting-cost.md): Noise hides a cost that builds up over days (open)

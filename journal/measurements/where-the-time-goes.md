@@ -282,4 +282,4 @@ None had an election. The shards' limit, counted as above, is 162 s, so they nee
 2. **Polls and ACKs** are over half of the bytes. An upload has 1.6 to 2.6 polls, and more in a longer round, which lengthens it further.
 3. **The first round** takes 12 to 14 s, since its uploads have no base.
 4. **The serial end** is 0.6 to 0.9 s of a round with 15,000 sites, and 2.0 s of 12 with shards. So the shards' network limits them before the leader does.
-5. **Memory grows by 15 to 40% in ten minutes** with 30,000 and 40,000 sites. The cause is not traced.
+5. **Memory grows by 15 to 40% in ten minutes** with 30,000 and 40,000 sites. It is [the allocator's free blocks](memory-of-long-runs.md), which level off in a smaller fleet.
