@@ -190,7 +190,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
-- [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
@@ -601,6 +600,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [errors-quote-passwords](bugs/fixed/site/bug-errors-quote-passwords.md): Errors quoted a source's token and a proxy's password
 - [expired-values-replace-fetched-rows](bugs/fixed/site/bug-expired-values-replace-fetched-rows.md): Empty cells replaced stored values
 - [failed-slot-write-keeps-temporary-file](bugs/fixed/site/bug-failed-slot-write-keeps-temporary-file.md): A failed download kept a full disk's last bytes
+- [failed-source-edit-replaces-policy](bugs/fixed/site/bug-failed-source-edit-replaces-policy.md): After an edit of `[source]`, a failed fetch replaced the policy by one from a few rows
 - [failed-write-stalls-round](bugs/fixed/site/bug-failed-write-stalls-round.md): One failed write at a site stalls a round until its timeout
 - [fast-clock-loses-fetched-rows](bugs/fixed/site/bug-fast-clock-loses-fetched-rows.md): One fetch with a fast clock lost the rest of the month
 - [first-fetch-ignores-wait-seconds](bugs/fixed/site/bug-first-fetch-ignores-wait-seconds.md): A run waited for a whole first fetch beside a usable log
@@ -638,6 +638,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [local-renamed-task-fails-every-night](bugs/fixed/site/bug-local-renamed-task-fails-every-night.md): After a change of the task's name, `local` failed with a message about a hash
 - [local-waits-for-staged-release](bugs/fixed/site/bug-local-waits-for-staged-release.md): `local` waited for sites that get no candidate
 - [log-permission-not-retried](bugs/fixed/site/bug-log-permission-not-retried.md): A log is not read again after its permissions are corrected
+- [lost-latest-policy-removes-installed-one](bugs/fixed/site/bug-lost-latest-policy-removes-installed-one.md): A lost or outdated record could remove the installed policy
 - [lost-site-directory](bugs/fixed/site/bug-lost-site-directory.md): A lost site directory dropped the hold, the consent and the trial
 - [lost-state-file-ends-hold](bugs/fixed/site/bug-lost-state-file-ends-hold.md): A lost `state.json` ended a hold
 - [lost-state-file-grants-clearance](bugs/fixed/site/bug-lost-state-file-grants-clearance.md): A lost `state.json` cleared a reversed meter
@@ -676,6 +677,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [pooler-prepared-statement](bugs/fixed/site/bug-pooler-prepared-statement.md): Only the first fetch through PgBouncer succeeded
 - [pooler-read-only-leak](bugs/fixed/site/bug-pooler-read-only-leak.md): A fetch through PgBouncer made other clients' connections read-only
 - [postgres-refuses-servers-that-psql-accepts](bugs/fixed/site/bug-postgres-refuses-servers-that-psql-accepts.md): A fetch refused PostgreSQL servers that `psql` accepts
+- [power-loss-drops-receipts-of-refused-rounds](bugs/fixed/site/bug-power-loss-drops-receipts-of-refused-rounds.md): A power loss could drop the receipts of refused rounds from the history
 - [prepared-setpoint-stops-control](bugs/fixed/site/bug-prepared-setpoint-stops-control.md): `control` refused to start with the next task's output
 - [prepared-task-suspends-control](bugs/fixed/site/bug-prepared-task-suspends-control.md): Preparing a task suspended a running `control`
 - [present-unit-relabels-stored-rows](bugs/fixed/site/bug-present-unit-relabels-stored-rows.md): A source that prints each tag's present unit relabelled the stored readings
@@ -714,6 +716,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [retention-drops-stored-rows](bugs/fixed/site/bug-retention-drops-stored-rows.md): Late rows made a fetch delete stored ones
 - [retrained-upload-removes-policy](bugs/fixed/site/bug-retrained-upload-removes-policy.md): An agent takes its own earlier upload for another agent's
 - [returned-withdrawal-waits-for-silent-site](bugs/fixed/site/bug-returned-withdrawal-waits-for-silent-site.md): A returned withdrawal reached no plant while a restore waited
+- [revocations-survive-new-cluster](bugs/fixed/site/bug-revocations-survive-new-cluster.md): A site refused the nodes of a new cluster that the earlier one had revoked
 - [revoked-site-ends-every-night](bugs/fixed/site/bug-revoked-site-ends-every-night.md): A revoked site ends every night of `local`
 - [rollback-after-changed-task-lifts-veto](bugs/fixed/site/bug-rollback-after-changed-task-lifts-veto.md): A rollback installed a vetoed release without its veto
 - [rollback-to-task-lost-in-restore](bugs/fixed/site/bug-rollback-to-task-lost-in-restore.md): A rollback to a task whose run a restore lost left the plants without a policy
@@ -751,6 +754,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unmounted-compact-share-is-accepted](bugs/fixed/site/bug-unmounted-compact-share-is-accepted.md): An emptied subdirectory with compressed history was accepted
 - [unmounted-log-share-replaces-policy](bugs/fixed/site/bug-unmounted-log-share-replaces-policy.md): An unmounted share gave a policy from the recorded rows alone
 - [unmounted-subdirectory-replaces-policy](bugs/fixed/site/bug-unmounted-subdirectory-replaces-policy.md): An unmounted share below a directory in `logs` replaced the policy
+- [unreadable-opc-ua-unit-is-omitted](bugs/fixed/site/bug-unreadable-opc-ua-unit-is-omitted.md): An OPC UA unit with a bad status counted as no unit
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
 - [update-time-becomes-merge-key](bugs/fixed/site/bug-update-time-becomes-merge-key.md): The time of an update became the merge key
 - [upgrade-forgets-pending-withdrawal](bugs/fixed/site/bug-upgrade-forgets-pending-withdrawal.md): An upgrade forgot a withdrawal that only memory held
@@ -843,6 +847,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recorded-rows-stop-import](bugs/fixed/import/bug-recorded-rows-stop-import.md): Recorded rows made an off-grid log unusable
 - [reformatted-expression-releases-worse-policy](bugs/fixed/import/bug-reformatted-expression-releases-worse-policy.md): After an expression was reformatted, a changed task released a worse policy
 - [relative-seconds-read-as-days](bugs/fixed/import/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days
+- [remaining-units-and-meters](bugs/fixed/import/bug-remaining-units-and-meters.md): Some stated units were ignored, and some meters were merged
 - [renamed-series-column-breaks-derivation](bugs/fixed/import/bug-renamed-series-column-breaks-derivation.md): A renamed series column stops the derivation
 - [repeated-meter-failures-count-as-rests](bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures counted as rests
 - [repeated-row-in-autumn-hour-misdated](bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late

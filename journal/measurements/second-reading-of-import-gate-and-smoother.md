@@ -48,7 +48,7 @@ A reader who wrote none of the changes since 123591f compared their tests with t
 | A column that is always `W` or `K` | Questioned, unlike in 0.3.0 | The same, since it may state a unit |
 | A strictly periodic flag that moves the load, such as an hourly soot blower's | Refused, unlike in 0.3.0 | The same, until `duplicates` is set: [two meters give these rows](../decisions/import/sources-and-units.md#sources) |
 
-[Some inputs](../bugs/open/bug-remaining-units-and-meters.md) are still misread.
+[Some inputs](../bugs/fixed/import/bug-remaining-units-and-meters.md) are still misread.
 
 ## The fleet check
 

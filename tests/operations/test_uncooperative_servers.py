@@ -16,6 +16,7 @@ from test_sources import (
     check_exported_rows,
     check_log,
     format_source,
+    read_fetched_rows,
     unpivot_rows,
     write_site,
 )
@@ -161,3 +162,18 @@ def test_history_read_may_take_longer_than_the_librarys_timeouts(deployment, his
     read_history, historian.storage.read_node_history = historian.storage.read_node_history, read_slowly_once
     write_historian_site(deployment, historian, "timeout_seconds = 300")
     assert check_log(deployment)["transition_count"] == 599
+
+
+def test_unit_with_a_bad_status_is_the_last_known_one(deployment, historian):
+    rows, unit_id = create_rows("north"), ua.NodeId("unit", 2)
+    node, name = historian.server.get_node(historian.node_ids["inflow"]), ua.QualifiedName("EngineeringUnits", 0)
+    unit = ua.Variant.from_python(ua.EUInformation(DisplayName=ua.LocalizedText("l/s")))
+    historian.run_coroutine(node.add_property_with_id(unit_id, name, unit))
+    historian.add_values(unpivot_rows(rows[:400]))
+    write_historian_site(deployment, historian)
+    check_log(deployment)
+    historian.add_values(unpivot_rows(rows[400:]))
+    value = ua.DataValue(ua.Variant.from_python(None), ua.StatusCode(ua.StatusCodes.BadWaitingForInitialData))
+    historian.run_coroutine(historian.server.write_attribute_value(unit_id, value))
+    assert check_log(deployment)["transition_count"] == 599
+    assert [row[3:] for row in read_fetched_rows(deployment.root / "north") if row[1] == "inflow"] == [("l/s",)] * 600

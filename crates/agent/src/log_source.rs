@@ -68,7 +68,7 @@ impl LogSource {
     /// are readable. Unlike mtime, ctime also follows the owner and the ACL.
     pub(crate) fn compute_fingerprint(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
-        for path in list_log_files(&self.config.list_log_paths()).unwrap_or_default() {
+        for path in list_log_files(&self.config.list_training_paths()).unwrap_or_default() {
             let metadata = path.metadata().ok().map(|metadata| {
                 (metadata.len(), metadata.modified().ok(), metadata.mode(), metadata.ctime(), metadata.ctime_nsec())
             });
@@ -117,7 +117,8 @@ impl LogSource {
         let is_fetch_complete =
             self.config.source.iter().all(|source| source.get_completion_path(&self.config.data_directory).exists());
         let (inventory, emptied_error) = check_log_paths(&self.config);
-        let mut result = emptied_error.map_or_else(|| import_log(task, &self.config.list_log_paths(), &plant), Err);
+        let mut result =
+            emptied_error.map_or_else(|| import_log(task, &self.config.list_training_paths(), &plant), Err);
         if let Ok((_, report)) = &mut result {
             plant.report_ignored_entries(task, report);
             // The stored contracts are final, so the newest months of an unfinished first fetch must not decide them.
@@ -161,7 +162,7 @@ impl LogSource {
         let plant = restrict_plant_config(&self.config, task)?;
         // One import at a time bounds the agent's memory.
         let _guard = self.last_analysis.lock().unwrap_or_else(PoisonError::into_inner);
-        let result = import_log(task, &self.config.list_log_paths(), &plant);
+        let result = import_log(task, &self.config.list_training_paths(), &plant);
         let (log, _) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
         let transition_count = log.count_transitions() as u64;
         check_transition_count(transition_count).map(|()| transition_count)
@@ -170,7 +171,7 @@ impl LogSource {
     /// Whether every file has the series column of `task`. `None` if the task has none, or no file can be read.
     pub(crate) fn has_series_column(&self, task: &Task) -> Option<bool> {
         let (name, plant) = (task.columns.series.as_ref()?, restrict_plant_config(&self.config, task).ok()?);
-        let report = match import_log(task, &self.config.list_log_paths(), &plant) {
+        let report = match import_log(task, &self.config.list_training_paths(), &plant) {
             Ok((_, report)) => report,
             Err(error) => *error.report?,
         };

@@ -154,6 +154,18 @@ impl SiteConfig {
         if paths.is_empty() && expects_rows { directories[..1].into() } else { paths }
     }
 
+    /// Like [`Self::list_log_paths`], but the rows of the previous `[source]` count until a changed one has returned any.
+    pub fn list_training_paths(&self) -> Vec<PathBuf> {
+        let source = self.source.as_ref().filter(|_| !self.has_fetched_rows());
+        let previous = source.and_then(|source| source.find_previous_directory(&self.data_directory));
+        let previous = previous.filter(|path| has_csv_file(path) && !self.logs.contains(path));
+        let paths = self.list_log_paths().into_iter();
+        paths
+            .filter(|path| previous.is_none() || Some(path) != self.get_fetched_directory().as_ref())
+            .chain(previous.clone())
+            .collect()
+    }
+
     /// Reads `path`, and requires the keys that the agent needs.
     pub fn load_file(path: &Path) -> anyhow::Result<Self> {
         let config = Self::load_partial(path)?;

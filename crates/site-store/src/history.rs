@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
 use pessimist_files::{AppendFile, PRIVATE_MODE, copy_atomically, reload_file, sync_directory};
-use pessimist_types::{Hash, Release, Upload};
+use pessimist_types::{Hash, Release, Upload, UploadStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::read_unix_time_ms;
@@ -157,18 +157,20 @@ impl HistoryWriter {
         self.length.clone()
     }
 
-    /// Only manifests are fsynced. The cluster repeats a lost receipt, and the next manifest makes it durable.
+    /// The cluster repeats the last receipt, and the next manifest makes it durable. No manifest need follow a rejection.
     pub async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
         let (file, length, lines) = (self.file.clone(), self.length.clone(), encode_lines(records)?);
-        let has_manifest = records.iter().any(|record| matches!(record, Record::Manifest(_)));
+        let needs_sync = records.iter().any(|record| {
+            matches!(record, Record::Manifest(_) | Record::Upload(Upload { status: UploadStatus::Rejected, .. }))
+        });
         let append_lines = move || {
             let mut file = file.lock().expect("no holder panics");
             length.store(file.get_durable_length(), Ordering::SeqCst);
-            if has_manifest { file.append_durably(&lines) } else { file.append_bytes(&lines) }?;
+            if needs_sync { file.append_durably(&lines) } else { file.append_bytes(&lines) }?;
             length.store(file.get_length(), Ordering::SeqCst);
             io::Result::Ok(())
         };
-        let result = if has_manifest { tokio::task::spawn_blocking(append_lines).await? } else { append_lines() };
+        let result = if needs_sync { tokio::task::spawn_blocking(append_lines).await? } else { append_lines() };
         result.context("cannot append to the history")
     }
 }
@@ -239,6 +241,20 @@ mod tests {
         let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
         let remainder_path = paths.find(|path| path.to_str().unwrap().contains("history.incomplete-")).unwrap();
         assert_eq!(std::fs::read(remainder_path).unwrap(), contents[offset..]);
+    }
+
+    #[tokio::test]
+    async fn receipt_is_durable_once_its_upload_is_rejected() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = HistoryWriter::open_file(directory.path(), &create_header("first"), |_| Ok(())).unwrap();
+        for (status, expected) in [("pending", false), ("rejected", true)] {
+            let receipt = serde_json::json!({"site": "north", "round": 1, "hash": Hash::default(), "base_version": 0,
+                "size_bytes": 1, "received_at_ms": 0, "target_round": 1});
+            let upload = serde_json::from_value(serde_json::json!({"receipt": receipt, "status": status})).unwrap();
+            writer.append_records(&[Record::Upload(upload)]).await.unwrap();
+            let file = writer.file.lock().unwrap();
+            assert_eq!(file.get_durable_length() == file.get_length(), expected, "{status}");
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ const DEFAULT_TIMEOUT_SECONDS: f64 = 120.0;
 const DEFAULT_WAIT_SECONDS: f64 = 10.0;
 const MAX_SECONDS: f64 = 86_400.0;
 const ID_LENGTH: usize = 12;
+const COMPLETION_EXTENSION: &str = "complete";
 
 #[derive(Clone)]
 pub(crate) enum SourceKind {
@@ -160,7 +161,17 @@ impl SourceConfig {
 
     /// The file exists if a fetch has succeeded since the row directory was last empty.
     pub fn get_completion_path(&self, data_directory: &Path) -> PathBuf {
-        self.get_row_directory(data_directory).with_extension("complete")
+        self.get_row_directory(data_directory).with_extension(COMPLETION_EXTENSION)
+    }
+
+    /// Returns the row directory of the other settings whose first fetch succeeded last.
+    pub fn find_previous_directory(&self, data_directory: &Path) -> Option<PathBuf> {
+        let paths = std::fs::read_dir(data_directory.join(FETCH_DIRECTORY)).ok()?.flatten().map(|entry| entry.path());
+        let completion_times =
+            paths.filter(|path| path.is_dir() && *path != self.get_row_directory(data_directory)).filter_map(|path| {
+                Some((path.with_extension(COMPLETION_EXTENSION).metadata().ok()?.modified().ok()?, path))
+            });
+        Some(completion_times.max()?.1)
     }
 
     /// Returns the paths that the settings may name, for a backup.

@@ -14,6 +14,7 @@ use opcua::types::{
     DateTime, EUInformation, HistoryData, HistoryReadValueId, NodeClass, NodeId, ObjectId, ReadRawModifiedDetails,
     ReadValueId, ReferenceDescription, ReferenceTypeId, StatusCode, TimestampsToReturn, Variant,
 };
+use pessimist_files::{PRIVATE_MODE, read_if_present, write_if_changed};
 use pessimist_import::SUBSTITUTED_SUFFIX;
 use pessimist_opc_ua::{OpenSession, SessionOptions, TICKS_PER_SECOND, check_measurement};
 
@@ -85,22 +86,24 @@ impl HistoryNode {
     }
 }
 
-/// Returns the symbol of the node's EngineeringUnits, or else their name. It is empty if the node has none.
-async fn read_unit(session: &OpenSession, node_id: &NodeId) -> Result<String> {
+/// Returns the symbol of the node's EngineeringUnits, or else their name. It is empty if the node has none, and
+/// `None` if its status is bad, as while a gateway starts.
+async fn read_unit(session: &OpenSession, node_id: &NodeId) -> Result<Option<String>> {
     let children = list_children(session, node_id.clone()).await?;
     let Some(property) = children.into_iter().find(|child| child.browse_name.name.as_ref() == "EngineeringUnits")
     else {
-        return Ok(String::new());
+        return Ok(Some(String::new()));
     };
     let request = [ReadValueId::new(property.node_id.node_id, AttributeId::Value)];
     let data = session.session.read(&request, TimestampsToReturn::Neither, 0.0).await?.pop().unwrap_or_default();
     let unit = match data.value {
+        _ if data.status().is_bad() => return Ok(None),
         Some(Variant::ExtensionObject(object)) => object.into_inner_as::<EUInformation>().unwrap_or_default(),
-        Some(Variant::String(symbol)) => return Ok(symbol.as_ref().into()),
+        Some(Variant::String(symbol)) => return Ok(Some(symbol.as_ref().into())),
         _ => Box::default(),
     };
     let names = [unit.display_name, unit.description].map(|name| name.text.as_ref().trim().to_owned());
-    Ok(names.into_iter().find(|name| !name.is_empty()).unwrap_or_default())
+    Ok(Some(names.into_iter().find(|name| !name.is_empty()).unwrap_or_default()))
 }
 
 impl OpcUaSource {
@@ -117,11 +120,15 @@ impl OpcUaSource {
         let session =
             apply_timeout(config.timeout, OpenSession::open_session(&options, &points, Some(&namespaces_path)))
                 .await??;
+        // It has a line with each node's last known unit.
+        let units_path = config.get_row_directory(data_directory).with_extension("units");
+        let stored_text = String::from_utf8_lossy(&read_if_present(&units_path)?.unwrap_or_default()).into_owned();
         let mut resolved_nodes = Vec::new();
         for (tag, node) in nodes {
             let node_id = node.resolve_id(&session.namespaces)?;
             let unit = apply_timeout(config.timeout, read_unit(&session, &node_id)).await?;
             let unit = unit.with_context(|| format!("cannot read the unit of source.nodes.{tag}"))?;
+            let unit = unit.unwrap_or_else(|| stored_text.lines().nth(resolved_nodes.len()).unwrap_or_default().into());
             resolved_nodes.push(HistoryNode {
                 tag: tag.clone(),
                 id: node_id,
@@ -129,6 +136,8 @@ impl OpcUaSource {
                 must_be_measured: node.must_be_measured(),
             });
         }
+        let text = String::from_iter(resolved_nodes.iter().map(|node| node.unit.replace('\n', " ") + "\n"));
+        write_if_changed(&units_path, text.as_bytes(), PRIVATE_MODE)?;
         Ok(Self { nodes: resolved_nodes, session, timeout: config.timeout, start: config.start })
     }
 

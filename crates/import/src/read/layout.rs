@@ -3,7 +3,9 @@
 use unicode_normalization::UnicodeNormalization;
 
 use super::control_status::ControlColumns;
-use super::legend::{LegendUnit, find_legend_units, rename_value_column, strip_date_suffix};
+use super::legend::{
+    ForeignUnit, LegendUnit, find_legend_units, list_remarked_units, rename_value_column, strip_date_suffix,
+};
 use super::neighbors::{Neighbors, add_renamed_copies};
 use super::source::FileLabel;
 use super::statistic_labels::is_reading_first;
@@ -20,6 +22,12 @@ use crate::{ImportError, ImportErrorKind, LogFormat, READING_COLUMN_PREFIX};
 /// Normalized names of a column that holds each row's unit.
 pub(crate) const UNIT_COLUMN_NAMES: [&str; 8] =
     ["unit", "units", "uom", "engunits", "engineeringunits", "unitsabbreviation", "einheit", "enhed"];
+
+/// `EU` is short for engineering units, but also part of many words, so it counts only as a whole `name`.
+pub(crate) fn is_unit_label(name: &str) -> bool {
+    name == "eu" || UNIT_COLUMN_NAMES.contains(&name)
+}
+
 /// A trend export names a tag's two columns by the tag and one of each of these.
 pub(crate) const TREND_TIME_SUFFIXES: [&str; 2] = ["time", "timestamp"];
 pub(crate) const TREND_VALUE_SUFFIXES: [&str; 2] = ["valuey", "value"];
@@ -41,6 +49,8 @@ pub(crate) struct Layout {
     pub legend_tags: Vec<Option<String>>,
     /// For each of [`Settings::tags`], the units that lines outside the table state. Empty without such lines.
     pub legend_units: Vec<Vec<LegendUnit>>,
+    /// The units that sentences outside the table state.
+    pub remarked_units: Vec<ForeignUnit>,
     /// The unused columns that may say which source a row is from.
     pub label_columns: Vec<usize>,
     pub unit_candidates: Vec<UnitCandidate>,
@@ -321,6 +331,12 @@ impl Layout {
         self.groups[0].tag.into_iter().for_each(|column| names[column].clear());
         let has_one_tag = self.groups[0].tag.is_none() && self.list_value_columns().len() == 1 && self.names.len() <= 4;
         let units = find_legend_units(rows, &names, self.names.len(), has_one_tag);
+        let remarked_units = rows.iter().flatten().flat_map(|cell| list_remarked_units("a legend", cell, settings));
+        for unit in remarked_units {
+            if self.remarked_units.iter().all(|earlier| earlier.tag_index != unit.tag_index) {
+                self.remarked_units.push(unit);
+            }
+        }
         self.legend_units.resize(settings.tags.len(), Vec::new());
         for (tag_index, earlier_units) in self.legend_units.iter_mut().enumerate() {
             let mut values = self.groups.iter().flat_map(|group| &group.values);

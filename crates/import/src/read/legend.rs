@@ -11,6 +11,7 @@ use super::source::trim_cell;
 use super::text::DELIMITERS;
 use super::unit_rows::{has_unit_label, measure_row_width};
 use crate::draft::matching::split_words;
+use crate::error::quote_cell;
 use crate::settings::Settings;
 use crate::units::{Conversion, StatedUnit, find_conversion, find_quantity, is_known_unit, is_unit_cell, strip_unit};
 
@@ -354,6 +355,28 @@ pub(super) fn list_foreign_units(document_name: &str, lines: &[String], settings
         })
     };
     find_legend_units(&rows, &names, 0, false).into_iter().enumerate().filter_map(find_unit).collect()
+}
+
+/// Returns the tags without a declared unit to which `text`, such as `load in MW` or `load in 1000 kW`, gives another
+/// unit than the task's. Any sentence may have such words, so they are questioned and never applied.
+pub(super) fn list_remarked_units(location: &str, text: &str, settings: &Settings) -> Vec<ForeignUnit> {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?<name>[^,;:()#]+?) in (?:1(?<zeros>[,. ]?0+) )?(?<unit>[^\s,;()]+[^\s,;().])")
+            .expect("it is valid")
+    });
+    let find_unit = |captures: &regex::Captures, tag_index: usize| {
+        let tag = Some(&settings.tags[tag_index]).filter(|tag| tag.is_unit_undeclared && !tag.is_scaled)?;
+        ColumnName::new(captures["name"].trim()).rank_match(&tag.tag, &normalize_name(&tag.tag))?;
+        let field = &settings.schema.fields[tag.field_index];
+        let mut conversion = find_conversion(&captures["unit"], field.unit.as_ref()?).ok()?;
+        conversion.scale *=
+            10_f64.powi(captures.name("zeros").map_or(0, |zeros| zeros.as_str().matches('0').count()) as i32);
+        let statement = format!("{location} says {}", quote_cell(captures[0].trim()));
+        (conversion != Conversion::IDENTITY).then_some(ForeignUnit { tag_index, statement, conversion })
+    };
+    let list_units =
+        |captures| Vec::from_iter((0..settings.tags.len()).filter_map(|index| find_unit(&captures, index)));
+    PATTERN.captures_iter(text).flat_map(list_units).collect()
 }
 
 /// Returns true for a line such as `Temperatures in °F` or `Units: °F`, whose unit may apply to every column of its quantity.

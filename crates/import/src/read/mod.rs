@@ -118,10 +118,14 @@ pub(crate) fn read_files(
         return Err(ImportError::combine_errors(errors));
     };
     rows.report.skipped_files = files.skipped;
+    let remarks =
+        rows.label_columns.iter().flat_map(|(name, column)| column.list_texts().map(move |text| (name, text)));
+    let list_units = |(name, text): (&String, &String)| {
+        legend::list_remarked_units(&format!("the column {}", crate::error::quote_cell(name)), text, settings)
+    };
+    Vec::from_iter(remarks.flat_map(list_units)).into_iter().for_each(|unit| rows.record_foreign_unit(unit));
     for error in errors {
-        for unit in &error.foreign_units {
-            rows.unit_usages[unit.tag_index].undeclared_unit.get_or_insert((unit.statement.clone(), unit.conversion));
-        }
+        error.foreign_units.iter().for_each(|unit| rows.record_foreign_unit(unit.clone()));
         if error.is_skippable {
             rows.report.skipped_files.push(error.to_string())
         } else {

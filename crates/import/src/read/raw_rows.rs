@@ -151,6 +151,11 @@ pub(crate) struct RawRows {
 }
 
 impl RawRows {
+    /// Values that state no unit are then questioned.
+    pub(super) fn record_foreign_unit(&mut self, unit: super::legend::ForeignUnit) {
+        self.unit_usages[unit.tag_index].undeclared_unit.get_or_insert((unit.statement, unit.conversion));
+    }
+
     pub(super) fn new(settings: &Settings) -> Self {
         Self {
             table: Table::new(&settings.schema),

@@ -21,6 +21,8 @@ use crate::{ImportErrorKind, ImportReport};
 
 /// The most distinct cells in a column of labels. A column with more is a measurement or a row number.
 const MAX_LABEL_COUNT: usize = 128;
+/// The same, if one of them is a fraction, like the name `1.2`.
+const MAX_FRACTION_LABEL_COUNT: usize = 8;
 /// Up to `MAX_WINDOW_COUNT` evenly spaced windows of at least `WINDOW_ROW_COUNT` rows are checked.
 const WINDOW_ROW_COUNT: usize = 2048;
 const MAX_WINDOW_COUNT: usize = 16;
@@ -41,6 +43,10 @@ pub(crate) struct LabelColumn {
 }
 
 impl LabelColumn {
+    pub(super) fn list_texts(&self) -> impl Iterator<Item = &String> {
+        self.cells.iter().map(|(_, text)| text)
+    }
+
     /// Gives the table rows from `start_row` on the labels of `cells` at `indexes`.
     pub(super) fn record_cells(&mut self, start_row: usize, cells: &Cells, indexes: &[usize]) {
         if self.is_measurement {
@@ -59,7 +65,7 @@ impl LabelColumn {
                     Cells::Text(cells) => get_cell(cells, index).into(),
                     Cells::Numbers(numbers) => numbers.value(index).to_string(),
                 };
-                if label == MAX_LABEL_COUNT || is_fraction(&text) {
+                if label == MAX_LABEL_COUNT || label >= MAX_FRACTION_LABEL_COUNT && is_fraction(&text) {
                     *self = Self { is_measurement: true, ..Self::default() };
                     return;
                 }

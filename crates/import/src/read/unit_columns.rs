@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use arrow_array::StringArray;
 use regex::Regex;
 
-use super::layout::{Layout, MAX_EXTRA_COLUMN_COUNT, UNIT_COLUMN_NAMES, normalize_name};
+use super::layout::{Layout, MAX_EXTRA_COLUMN_COUNT, UNIT_COLUMN_NAMES, is_unit_label, normalize_name};
 use super::source::{Batch, get_cell};
 use crate::units::{StatedUnit, find_conversion, is_known_unit};
 
@@ -80,7 +80,9 @@ pub(super) fn list_unit_candidates(layout: &Layout, is_text: impl Fn(usize) -> b
         let is_alone = value.tag_index.is_none() || values.len() == 1 && count <= MAX_EXTRA_COLUMN_COUNT;
         let end = (value_column + 1..count).find(|&column| !is_free[column]).unwrap_or(count);
         let previous_column = (0..value_column).rfind(|&column| !is_free[column]);
-        let is_unit_name = |&column: &usize| UNIT_COLUMN_NAMES.iter().any(|name| names[column].contains(name));
+        let is_unit_name = |&column: &usize| {
+            is_unit_label(&names[column]) || UNIT_COLUMN_NAMES.iter().any(|name| names[column].contains(name))
+        };
         let columns =
             (value_column + 1..end).chain((previous_column.map_or(0, |column| column + 1)..value_column).rev());
         let mut columns: Vec<_> = columns.chain((0..count).filter(|column| is_unit_name(column) || is_alone)).collect();

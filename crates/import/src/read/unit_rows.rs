@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::layout::{ColumnName, Layout, UNIT_COLUMN_NAMES, ValueColumn, normalize_name};
+use super::layout::{ColumnName, Layout, ValueColumn, is_unit_label, normalize_name};
 use super::number::is_number;
 use super::source::trim_cell;
 use crate::settings::Settings;
@@ -13,7 +13,7 @@ fn get_row_label(row: &[String]) -> String {
 }
 
 pub(super) fn has_unit_label(row: &[String]) -> bool {
-    UNIT_COLUMN_NAMES.contains(&get_row_label(row).as_str())
+    is_unit_label(&get_row_label(row))
 }
 
 pub(super) fn measure_row_width(row: &[String]) -> usize {

@@ -447,9 +447,7 @@ fn a_unit_in_a_legend_of_its_own_file_is_questioned() {
     }
 }
 
-/// See `journal/bugs/open/bug-remaining-units-and-meters.md`.
 #[test]
-#[should_panic(expected = "ignored: [")]
 fn a_unit_in_a_remark_or_after_a_factor_is_applied_or_questioned() {
     let format_table = |name: &str, cell: &str| {
         format!("{HEADER},{name}\n{}", format_rows(|_, time| format!("{time},3,0.5,80,-1,{cell}")))
@@ -462,9 +460,15 @@ fn a_unit_in_a_remark_or_after_a_factor_is_applied_or_questioned() {
     assert!(ignored.is_empty(), "ignored: {ignored:?}");
 }
 
-/// See `journal/bugs/open/bug-remaining-units-and-meters.md`.
 #[test]
-#[should_panic(expected = "the meters are merged")]
+fn a_remark_that_gives_no_other_unit_is_not_questioned() {
+    for remark in ["load in kW", "peak load in MW", "pump in service", "load in manual", "load in °C"] {
+        let rows = format_rows(|step, time| format!("{time},3,{},80,-1,{remark}", get_load(step)));
+        assert_loads(import_file(format!("{HEADER},remark\n{rows}"), ""));
+    }
+}
+
+#[test]
 fn two_meters_whose_names_are_fractions_are_refused() {
     let format_meter = |delay: i64, gain, name| -> String {
         (0..600_i64).map(|index| format_reading(1800 * index + delay, gain, name)).collect()

@@ -84,7 +84,14 @@ impl Credentials {
         certificate_pem: &str,
         replica_addresses: &[String],
     ) -> Result<Self, PkiError> {
-        TrustBundle::from_pem(authority_pem)?.save_files(directory)?;
+        let trust = TrustBundle::from_pem(authority_pem)?;
+        // Another cluster may have a node with a name that the earlier one has revoked.
+        if TrustBundle::load_directory(directory)
+            .is_ok_and(|old| old.compute_cluster_id() != trust.compute_cluster_id())
+        {
+            Self::write_revoked_identities(directory, &[])?;
+        }
+        trust.save_files(directory)?;
         write_replica_list(directory, replica_addresses)?;
         write_atomically(&directory.join(CERTIFICATE_FILE), certificate_pem.as_bytes(), PUBLIC_MODE)?;
         inherit_owner(directory)?;

@@ -237,7 +237,9 @@ impl PolicyStore {
     fn list_corrections(&self, state: &SiteState, awaits_replacement: bool) -> Vec<Correction> {
         let (released, latest) = (&self.released_directory, &self.latest_directory);
         let is_latest_undone = has_undone_policy(state, latest);
-        let latest_record = latest.read_valid_record().filter(|_| !is_latest_undone);
+        // The record of a lost file must not replace the installed policy.
+        let has_file = |record: &PolicyRecord| !record.adopted || latest.has_policy().unwrap_or(false);
+        let latest_record = latest.read_valid_record().filter(|record| !is_latest_undone && has_file(record));
         let is_latest_restricted = latest_record.clone().is_some_and(|mut record| {
             latest.has_policy().unwrap_or(false)
                 && restrict_record(&mut record, &self.find_clearance(state, latest.read_task_hash()))
@@ -393,7 +395,16 @@ fn restrict_record(record: &mut PolicyRecord, clearance: &Clearance) -> bool {
 fn has_undone_policy(state: &SiteState, directory: &PolicyDirectory) -> bool {
     directory.has_policy().unwrap_or(false)
         && match directory.read_valid_record() {
-            Some(record) => record.release.is_withdrawal || state.is_release_undone(&record.release),
+            Some(record) => {
+                // The record may be an earlier copy than the file.
+                let is_other_permitted = |origin: PolicyOrigin| {
+                    origin.version_hash != record.release.hash
+                        && state.permitted_versions.iter().flatten().any(|hash| *hash == origin.version_hash)
+                };
+                record.release.is_withdrawal
+                    || state.is_release_undone(&record.release)
+                        && !PolicyOrigin::read_file(&directory.0.join(POLICY_FILE)).is_some_and(is_other_permitted)
+            }
             None => {
                 let origin = PolicyOrigin::read_file(&directory.0.join(POLICY_FILE));
                 // Without a record the release's number is unknown, so only a version that the cluster has named is undone.

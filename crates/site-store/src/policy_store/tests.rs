@@ -1,5 +1,6 @@
 mod faults;
 mod identity;
+mod lasting_faults;
 
 use std::fs;
 use std::path::Path;

@@ -353,12 +353,13 @@ impl<'a> CsvSource<'a> {
             || resembles_timestamp(get_cell(layout.groups[0].timestamp))
         {
             let is_label = |column: &usize| !is_fraction(get_cell(*column)) && !has_clock_time(get_cell(*column));
-            let mut columns: Vec<_> = (0..layout.names.len()).filter(is_label).collect();
+            let mut columns: Vec<_> =
+                (0..layout.names.len()).filter(|&column| !has_clock_time(get_cell(column))).collect();
             // Flags and qualities have the same cell in many columns.
             let mut copy_counts = HashMap::<_, usize>::new();
             self.record.list_cells().for_each(|cell| *copy_counts.entry(trim_cell(cell)).or_default() += 1);
             columns.sort_by_cached_key(|&column| {
-                (copy_counts.get(get_cell(column)).copied(), is_number(get_cell(column)))
+                (!is_label(&column), copy_counts.get(get_cell(column)).copied(), is_number(get_cell(column)))
             });
             layout.select_extra_columns(|column| is_label(&column) && !is_number(get_cell(column)), columns);
         } else {

@@ -26,7 +26,7 @@ impl CsvSource<'_> {
         let rows: Vec<_> = self.preamble.iter().map(split_line).collect();
         let mut layout = Layout::clone(&self.layout);
         layout.add_legend_units(&rows, precedes_header, self.settings);
-        if layout.legend_units != self.layout.legend_units {
+        if layout.legend_units != self.layout.legend_units || layout.remarked_units != self.layout.remarked_units {
             self.layout = Arc::new(layout);
         }
         rows

@@ -8,7 +8,7 @@ use crate::read::RawRows;
 use crate::read::layout::{
     ColumnName, Layout, ValueColumn, describe_names, have_conflicting_separators, normalize_name,
 };
-use crate::read::legend::is_reworded;
+use crate::read::legend::{ForeignUnit, is_reworded};
 use crate::read::tag_spellings::{is_certain_match, is_setpoint_of_tag};
 use crate::read::text::has_invalid_bytes;
 use crate::units::{Conversion, StatedUnit};
@@ -23,6 +23,12 @@ impl FileReader<'_> {
             self.record_lacking_columns(rows);
         }
         self.layout = Some(layout.clone());
+        for unit in &layout.remarked_units {
+            rows.record_foreign_unit(ForeignUnit {
+                statement: format!("{}: {}", self.label.name, unit.statement),
+                ..*unit
+            });
+        }
         // The new header can state another unit.
         let earlier_tags: Vec<_> = self.file_tags.extract_if(|_, tag| tag.is_some()).collect();
         // A footer's unit has no later row.
