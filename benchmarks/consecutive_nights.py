@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -146,6 +147,12 @@ def run_scenario(fleet: Fleet, events: list[str]) -> dict[str, Any]:
     }
 
 
+def run_case(binary: Path, form: str, site_count: int, scenario: str, seed: int) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory() as directory:
+        result = run_scenario(Fleet(binary, Path(directory), form, site_count, seed), SCENARIOS[scenario])
+    return {"form": form, "sites": site_count, "scenario": scenario, "seed": seed, **result}
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pessimist", type=Path, default=Path("target/release/pessimist"))
@@ -153,19 +160,16 @@ def main() -> int:
     parser.add_argument("--sites", nargs="+", type=int, default=[4, 12, 24])
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--seeds", nargs="+", type=int, default=[9001])
+    parser.add_argument("--jobs", type=int, default=1, help="number of fleets that run at once")
     arguments = parser.parse_args()
-    has_failure = False
     cases = itertools.product(arguments.forms, arguments.sites, arguments.scenarios, arguments.seeds)
-    for form, site_count, scenario, seed in cases:
-        # Only the standard form has offsets from a heating curve.
-        if scenario == "correction" and form != "standard":
-            continue
-        with tempfile.TemporaryDirectory() as directory:
-            result = run_scenario(
-                Fleet(arguments.pessimist, Path(directory), form, site_count, seed), SCENARIOS[scenario]
-            )
-        print(json.dumps({"form": form, "sites": site_count, "scenario": scenario, "seed": seed, **result}), flush=True)
-        has_failure |= not (result["has_kept_saving"] and result["has_recovered"])
+    # Only the standard form has offsets from a heating curve.
+    selected = [case for case in cases if case[2] != "correction" or case[0] == "standard"]
+    has_failure = False
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for result in executor.map(lambda case: run_case(arguments.pessimist, *case), selected):
+            print(json.dumps(result), flush=True)
+            has_failure |= not (result["has_kept_saving"] and result["has_recovered"])
     return int(has_failure)
 
 

@@ -44,7 +44,7 @@ pub struct Experiment {
     #[arg(long, conflicts_with_all = ["pooled", "alone"])]
     honest_only: bool,
     /// Train without this many sites that are neither poor nor faulty, and compare with the best remaining operator
-    #[arg(long = "absent", value_name = "COUNT", default_value_t = 0, conflicts_with_all = ["directory", "pooled", "alone", "run_count"])]
+    #[arg(long = "absent", value_name = "COUNT", default_value_t = 0, conflicts_with_all = ["pooled", "alone", "run_count"])]
     absent_count: usize,
     /// Number of consecutive nights; between them, each site logs more rows under the released policy
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
