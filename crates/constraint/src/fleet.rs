@@ -21,6 +21,8 @@ const MIN_SCORE: f32 = 4.0;
 /// The z-score from which an effect on the reward is clear. It is below [`MIN_SCORE`], since no search over lags
 /// selects that effect.
 const MIN_REWARD_SCORE: f32 = 2.5;
+/// The t-statistic from which a site's effect on the reward contradicts the majority's.
+const MIN_OPPOSED_VOTE: f32 = 2.0;
 /// The t-statistic from which a site relies on its own measurement. It allows for the search over lags.
 const MIN_OWN_STATISTIC: f32 = 5.0;
 /// The quantile of the sites' gains that limits assume. A wrong quarter cannot lower it below the others' upper quartile.
@@ -71,7 +73,8 @@ impl FleetEffects {
             |(index, sites): (usize, Vec<Calibration>)| Some((index, DropBound::merge_sites(&sites, round_up)?));
         let mut groups: Vec<_> = groups.into_values().filter(|group| group.len() >= MIN_SITE_COUNT).collect();
         groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
-        let mut effects: Vec<_> = groups.iter().take(MAX_EFFECT_COUNT).map(|group| merge_effects(group)).collect();
+        let mut effects: Vec<_> =
+            groups.iter().take(MAX_EFFECT_COUNT).map(|group| merge_effects(group, sites.len() / 4)).collect();
         effects.sort_by_key(|effect| (effect.action_index, effect.outcome));
         Self {
             effects,
@@ -173,10 +176,36 @@ fn round_up(value: f32) -> f32 {
     f32::from_bits((value.clamp(-1e30, 1e30).to_bits() + DROPPED_BITS) & !DROPPED_BITS)
 }
 
-fn merge_effects(group: &[Effect]) -> MergedEffect {
-    let score: f32 = group.iter().map(|effect| effect.compute_statistic().min(MAX_VOTE).copysign(effect.gain)).sum();
-    let min_score = if group[0].outcome == Outcome::Reward { MIN_REWARD_SCORE } else { MIN_SCORE };
-    let sign = if score.abs() >= min_score * (group.len() as f32).sqrt() { score.signum() } else { 0.0 };
+/// Returns the sign of the sum of `votes` if its z-score reaches `min_score`, and otherwise 0.
+fn find_clear_sign(votes: &[f32], min_score: f32) -> f32 {
+    let sum: f32 = votes.iter().sum();
+    if sum.abs() >= min_score * (votes.len() as f32).sqrt() { sum.signum() } else { 0.0 }
+}
+
+/// Returns the sign of an effect on the reward, of whose `votes` up to `max_wrong_count` may come from reversed meters.
+///
+/// Noise rarely gives a significant vote, so one against the majority does not show that the effect is unclear. Those are
+/// ignored, if the wrong sites cannot be that majority.
+fn find_reward_sign(votes: &[f32], max_wrong_count: usize) -> f32 {
+    let majority_sign = compute_quantile(votes.iter().copied(), 0.5).signum();
+    let mut agreements: Vec<f32> = votes.iter().map(|vote| majority_sign * vote).collect();
+    agreements.sort_unstable_by(f32::total_cmp);
+    let opposed_count = agreements.partition_point(|&vote| vote <= -MIN_OPPOSED_VOTE).min(max_wrong_count);
+    let supporter_count = agreements.iter().filter(|&&vote| vote > 0.0).count();
+    let has_majority = votes.len() > 2 * max_wrong_count && 2 * supporter_count > votes.len();
+    match has_majority && find_clear_sign(&agreements[opposed_count..], MIN_REWARD_SCORE) > 0.0 {
+        true => majority_sign,
+        false => find_clear_sign(votes, MIN_REWARD_SCORE),
+    }
+}
+
+fn merge_effects(group: &[Effect], max_wrong_count: usize) -> MergedEffect {
+    let votes: Vec<f32> =
+        group.iter().map(|effect| effect.compute_statistic().min(MAX_VOTE).copysign(effect.gain)).collect();
+    let sign = match group[0].outcome {
+        Outcome::Reward => find_reward_sign(&votes, max_wrong_count),
+        _ => find_clear_sign(&votes, MIN_SCORE),
+    };
     // The lag and the bound come from the more precise half of the sites that agree.
     let mut majority: Vec<_> = group.iter().filter(|effect| sign * effect.gain > 0.0).collect();
     let min_statistic = compute_quantile(majority.iter().map(|effect| effect.compute_statistic()), 0.5).min(MAX_VOTE);

@@ -320,3 +320,19 @@ fn limit_keeps_a_load_that_rises_ever_faster_below_its_maximum() {
     }
     assert!(supply < 50.0, "{supply}");
 }
+
+/// See `journal/bugs/fixed/learner/bug-reversed-quarter-hides-reward-effect.md`.
+#[test]
+fn reversed_quarter_neither_hides_nor_decides_an_effect_on_the_reward() {
+    // The other sites of the twelve have too few events.
+    let find_sign = |statistics: &[f32]| {
+        let create_site = |&gain: &f32| SiteEffects::from_values(&[1.0, 0.0, 0.0, gain, 1.0, gain, 0.0, 0.0, 1.0]);
+        let mut sites: Vec<_> = statistics.iter().map(create_site).collect();
+        sites.resize(12, SiteEffects::default());
+        merge_sites(&sites).get_reward_gain(0).partial_cmp(&0.0).unwrap()
+    };
+    let honest = [-3.4, -1.1, -0.3, -6.1, -0.9, -4.7, -1.9, -0.9, -0.5];
+    assert!(find_sign(&[&honest[..], &[2.9, 4.0, 3.0]].concat()).is_lt());
+    assert!(find_sign(&[-2.4, -1.4, 0.9, 3.1, 2.5, 1.5]).is_eq());
+    assert!(find_sign(&[-1.6, -1.1, -0.8, -0.5, -0.3, -0.1, 0.1, 0.3, 0.5, 0.8, 1.1, 2.2]).is_eq());
+}

@@ -93,3 +93,11 @@ since a median deviation ignores that minority. The fleet's score rose from -454
 
 Six sites can never show that a constant describes the designs, since chance explains any rank correlation. So they always get the bias, which
 costs them 14 to 48 points. It stays, because a fleet without it can collapse, and removing it does not pass every seed either.
+
+## Few setpoint changes
+
+If fewer than three sites have 12 setpoint changes, no limits are known. Buildings have no size or constant either, so they count as alike, and the policy imitates the lowest setpoints.
+With logs of 23 to 183 days, that happened in two of five clean fleets of 12, which scored 23 and -441. The site policies stayed within their logs, and saved 1%.
+
+**Attempt.** Such a fleet got a relative policy, with each operator's curve as the origin. The two fleets then scored -40 and -60 with contexts, but `policy.onnx` fell from 3 and -431 to -690 and -1452,
+since without a limit its imitation has no safe side. That was not kept. The learner's windows of 1,024 rows also drop the changes near their ends, about a fifth; joining adjacent windows was not tried.
