@@ -147,9 +147,9 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         ?metrics,
         "uploads merged"
     );
-    // Flagged sites evaluate too. Without them, a minority with false gain models could be a majority of the
-    // evaluators.
-    let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.gain_model.clone()).collect()).ok();
+    let gain_models =
+        usable.iter().zip(&evidence).filter_map(|((_, upload), site)| Some((upload.gain_model.clone()?, site.flagged)));
+    let fleet = FleetCheck::with_flags(gain_models.collect()).ok();
     let effects = usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.effect_votes[..], site.flagged));
     let effect_signs = find_effect_signs(&effects.collect::<Vec<_>>());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {

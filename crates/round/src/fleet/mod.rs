@@ -31,16 +31,24 @@ pub struct FleetCheck {
 impl FleetCheck {
     /// The gain models must belong to one task.
     pub fn new(gain_models: Vec<GainModel>) -> anyhow::Result<Self> {
+        Self::with_flags(gain_models.into_iter().map(|gain_model| (gain_model, false)).collect())
+    }
+
+    /// `gain_models` also has whether the merge flagged each site.
+    pub fn with_flags(gain_models: Vec<(GainModel, bool)>) -> anyhow::Result<Self> {
         ensure!(!gain_models.is_empty(), "the fleet check needs the evaluator of at least 1 site, and has 0");
-        // A site without evidence reports no difference, and enough of those would hide any loss from the median. If
-        // most sites lack evidence, some of them are kept, so that `max_false_count` stays a minority of the
-        // evaluators.
+        // A site without evidence reports no difference, and enough of those would hide any loss from the median. A
+        // reversed meter reports each gain as a loss. If most sites lack evidence or are flagged, some of them are kept,
+        // so that `max_false_count` stays a minority of the evaluators.
         let max_false_count = gain_models.len() / 4;
         let min_count = (2 * max_false_count + 1).max(gain_models.len().div_ceil(2)).max(3);
-        let evaluator_count = gain_models.iter().filter(|site| site.has_evidence()).count().max(min_count);
-        let mut evaluators: Vec<_> = gain_models.into_iter().enumerate().collect();
-        evaluators.sort_by_key(|(_, gain_model)| !gain_model.has_evidence());
-        evaluators.truncate(evaluator_count);
+        let rank_site = |(gain_model, is_flagged): &(GainModel, bool)| (*is_flagged, !gain_model.has_evidence());
+        let evaluator_count =
+            gain_models.iter().filter(|site| rank_site(site) == (false, false)).count().max(min_count);
+        let mut sites: Vec<_> = gain_models.into_iter().enumerate().collect();
+        sites.sort_by_key(|(_, site)| rank_site(site));
+        let evaluators: Vec<_> =
+            sites.into_iter().take(evaluator_count).map(|(index, (gain_model, _))| (index, gain_model)).collect();
         let gradients: Vec<_> = evaluators.iter().map(|(_, gain_model)| gain_model.list_mean_gradients()).collect();
         let find_median = |action: usize| compute_quantile(gradients.iter().map(|site| site[action]), 0.5);
         let median_gradients = (0..gradients[0].len()).map(find_median).collect();

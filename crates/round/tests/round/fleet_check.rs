@@ -157,6 +157,26 @@ fn sites_without_evidence_hide_no_loss_and_leave_no_single_site_in_control() {
     }
 }
 
+/// See `journal/bugs/fixed/learner/bug-flagged-evaluators-refuse-gains.md`.
+#[test]
+fn flagged_sites_evaluate_only_if_the_others_are_too_few() {
+    let list_gains = |flagged_count: usize| {
+        let honest = std::iter::repeat_n((list_gain_models().remove(0), false), 9 - flagged_count);
+        let mut tensors = TensorMap::default();
+        list_gain_models()[0].insert_tensors(&mut tensors);
+        let gradient = tensors.get_tensor("evaluator.gradient").unwrap();
+        let values: Vec<f32> = gradient.get_values().iter().map(|value| -value).collect();
+        let shape = gradient.get_shape().to_vec();
+        tensors.insert_tensor("evaluator.gradient", &shape, values);
+        let reversed = std::iter::repeat_n((GainModel::from_tensors(&tensors, &TASK).unwrap(), true), flagged_count);
+        let gains =
+            FleetCheck::with_flags(reversed.chain(honest).collect()).unwrap().estimate_gains(|_| create_policy(-2.0));
+        gains.0.iter().map(|&gain| gain > 0.05).collect::<Vec<_>>()
+    };
+    assert_eq!(list_gains(3), [true; 6]);
+    assert_eq!(list_gains(6), [true, true, true, false, false]);
+}
+
 #[test]
 fn false_quarter_cannot_hide_a_large_loss_of_most_honest_sites() {
     let compute_loss = |gains: Vec<f32>, false_count| {
