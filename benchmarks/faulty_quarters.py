@@ -39,11 +39,12 @@ class Case(NamedTuple):
         return (self.form, self.quarter) != ("buildings", "blind") and self[3:] != ("clean", "absent")
 
 
-def run_case(binary: Path, case: Case) -> dict[str, Any]:
+def run_case(binary: Path, case: Case, round_count: int = 30) -> dict[str, Any]:
     fleet = [f"--form={case.form}", f"--sites={case.site_count}", f"--scale={SCALES[case.form]}"]
     fleet += QUARTERS[case.quarter]
     absent_count = case.site_count // 4 if case.attendance == "absent" else 0
     options = [f"--seed={case.seed}", f"--absent={absent_count}", "--fleet-check", "--curve-interval=30", "--json"]
+    options.append(f"--rounds={round_count}")
     with tempfile.TemporaryDirectory() as directory:
         # `compare` generates no buildings in memory.
         if case.form == "buildings":

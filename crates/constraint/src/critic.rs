@@ -265,6 +265,25 @@ impl ConstraintCritic {
         value + side.get_sign() * self.list_limits(action_index, side).map(find_distance).fold(f32::MAX, f32::min)
     }
 
+    /// Multiplies each margin that has strong feedback by about `factor`, by changing the sensor of `observation` on which
+    /// it depends the most. `sensors` has each candidate's index and standard deviation.
+    pub fn scale_margins(&self, observation: &mut [f32], sensors: &[(usize, f32)], factor: f32) {
+        let strong_limits = self.limits.iter().filter(|limit| limit.get_loop_gain() >= STRONG_LOOP_GAIN);
+        for formula in strong_limits.flat_map(|limit| &limit.feedback).map(|feedback| &feedback.margin) {
+            let margin = formula.compute_value(observation);
+            let measure_change = |&(index, scale): &(usize, f32)| {
+                let mut changed = observation.to_vec();
+                changed[index] += scale;
+                (index, scale, formula.compute_value(&changed) - margin)
+            };
+            let strongest =
+                sensors.iter().map(measure_change).max_by(|left, right| left.2.abs().total_cmp(&right.2.abs()));
+            if let Some((index, scale, change)) = strongest.filter(|(.., change)| change.is_normal()) {
+                observation[index] += scale * (factor - 1.0) * margin / change;
+            }
+        }
+    }
+
     /// Returns whether a `change` of one observation widens a limit, as a faulty sensor could.
     pub fn is_loosened_by(&self, observation: &[f32], index: usize, change: f32) -> bool {
         let mut changed = observation.to_vec();

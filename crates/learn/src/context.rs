@@ -87,7 +87,7 @@ impl Origin {
 pub(crate) struct OriginLimit {
     /// 1 for a lower limit, -1 for an upper one, and 0 if the origin is the operator's curve.
     pub sign: f32,
-    /// The limit's mean, in raw units.
+    /// The mean action at which the limit settles, in raw units.
     pub mean: f32,
 }
 

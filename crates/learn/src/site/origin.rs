@@ -20,6 +20,8 @@ const STEP_COUNT: usize = 4000;
 /// The largest perturbation of a sensor in the origin's fit, in standard deviations. A policy moves the sensors that
 /// limits read.
 const MAX_SENSOR_NOISE: f32 = 2.5;
+/// The lowest multiple of a logged margin in the origin's fit. It is negative, so that the fit includes violations.
+const MIN_MARGIN_FACTOR: f32 = -0.2;
 
 /// A site's origin under one version's [`FleetEffects`].
 pub struct FittedOrigin {
@@ -61,20 +63,25 @@ impl Run {
         let sensors = critic.list_feedback_observations();
         let is_disturbance = |column: usize| transitions.columns.disturbances.contains(&column);
         let controlled: Vec<usize> = sensors.iter().copied().filter(|&column| !is_disturbance(column)).collect();
-        let mut states = perturb_sensors(&logged, &controlled, generator);
+        let states = approach_bounds(&logged, &critic, &controlled, &coordinates.observation);
+        let mut states = perturb_sensors(&states, &controlled, generator);
         clamp_columns(&mut states, &coordinates.observation.normalize_limits(&task.observations));
         let curves = coordinates.action.denormalize_matrix(&self.state.uploaded_behavior.predict_rows(&logged));
-        let (logged_limits, limits) = (compute_limits(&logged), compute_limits(&states));
+        let limits = compute_limits(&states);
+        let observations = coordinates.observation.denormalize_matrix(&logged);
         let sides: Vec<_> = (0..log.action_count).map(|action| find_binding_side(&critic, fleet, action)).collect();
         let targets = Matrix::from_fn(STATE_COUNT, log.action_count, |row, action| {
             let origins = sides[action].map_or(&curves, |side| &limits[side as usize]);
             coordinates.action.normalize_value(action, origins[(row, action)])
         });
         let describe_limit = |(action, side): (usize, &Option<Side>)| {
-            side.map_or(OriginLimit::NONE, |side| OriginLimit {
-                sign: -side.get_sign(),
-                mean: compute_mean(logged_limits[side as usize].iterate_rows().map(|row| row[action])),
-            })
+            let Some(side) = *side else { return OriginLimit::NONE };
+            // In a logged state, strong feedback asks for the end of the action's range at every plant.
+            let find_steady_limit = |row: usize| {
+                let [min, max] = action_ranges[action];
+                critic.find_steady_limit(action, side, observations.get_row(row), curves[(row, action)]).clamp(min, max)
+            };
+            OriginLimit { sign: -side.get_sign(), mean: compute_mean((0..STATE_COUNT).map(find_steady_limit)) }
         };
 
         let is_guarded = |logged: &LoggedConstraint| {
@@ -113,6 +120,27 @@ impl Run {
         }
         inputs
     }
+}
+
+/// Returns `states`, with the margins that have strong feedback reduced in every second row. The policy settles where they
+/// are 0, which can be far more than [`MAX_SENSOR_NOISE`] from the log.
+fn approach_bounds(
+    states: &Matrix,
+    critic: &ConstraintCritic,
+    sensors: &[usize],
+    coordinates: &Normalization,
+) -> Matrix {
+    let sensors: Vec<_> = sensors.iter().map(|&column| (column, coordinates.scale[column])).collect();
+    let (observations, mut states) = (coordinates.denormalize_matrix(states), states.clone());
+    for row in (0..STATE_COUNT).step_by(2) {
+        let mut observation = observations.get_row(row).to_vec();
+        let factor = MIN_MARGIN_FACTOR + (1.0 - MIN_MARGIN_FACTOR) * (row as f32 / STATE_COUNT as f32).powi(2);
+        critic.scale_margins(&mut observation, &sensors, factor);
+        for &(column, scale) in &sensors {
+            states[(row, column)] += (observation[column] - observations[(row, column)]) / scale;
+        }
+    }
+    states
 }
 
 fn perturb_sensors(states: &Matrix, sensors: &[usize], generator: &mut Generator) -> Matrix {
