@@ -56,6 +56,7 @@ mod diagnostics;
 mod encoding;
 mod error;
 mod evaluation;
+mod log_dates;
 mod merge;
 mod merge_state;
 mod mixture;

@@ -9,6 +9,7 @@ use super::aggregation::MIN_VOTER_COUNT;
 use super::fleet::{pool_moments, pool_partial_r_squared, scale_moments};
 use super::identifiability::measure_identifiabilities;
 use super::trust::measure_trusts;
+use crate::log_dates::LogDates;
 use crate::normalization::Normalizations;
 use crate::profile::SizeScaling;
 use crate::roles::{complete_roles, list_causes};
@@ -37,6 +38,8 @@ const MAX_GRADIENT_RATIO: f32 = 30.0;
 /// The floor of the typical site's gradient magnitude, in reward scales, so that a site that alone dithers is not
 /// inconsistent.
 const MIN_TYPICAL_GRADIENT: f32 = 0.1;
+/// The most sites that a change of the reward is compared with by its dates, which bounds the time in a large fleet.
+const MAX_DATED_PEER_COUNT: usize = 256;
 
 /// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
 pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {
@@ -71,7 +74,7 @@ pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>,
         unit_findings,
         diagnose_uploads(input.contributions, &voters),
         trusts.iter().map(|&trust| explain_trust(trust).filter(|_| input.states.settings.diagnose_effects)).collect(),
-        diagnose_reward_changes(&statistics),
+        diagnose_reward_changes(&statistics, input.contributions),
         identifiabilities
             .iter()
             .map(|site| site.iter().all(|&value| value <= 0.5).then_some(Diagnosis::LowVariation))
@@ -218,13 +221,35 @@ fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option
     sites.iter().zip(&magnitudes).map(diagnose_site).collect()
 }
 
-/// A change that many sites share is one of prices, and no fault.
-fn diagnose_reward_changes(sites: &[&LogStatistics]) -> Vec<Option<Diagnosis>> {
-    let get_size = |site: &&LogStatistics| site.reward_change.get_size();
-    let threshold = 2.0 * (MIN_REWARD_CHANGE + compute_median(sites.iter().map(get_size)));
-    let get_kind =
-        |site: &LogStatistics| if site.reward_change.step == 0.0 { Diagnosis::Drift } else { Diagnosis::StepChange };
-    sites.iter().map(|site| (get_size(site) > threshold).then(|| get_kind(site))).collect()
+/// A change that many sites share is one of prices, and no fault. So is one that they share as far as their logs could
+/// show it, or that too few logs could show. `sites` begins with the statistics of `contributions`.
+fn diagnose_reward_changes(sites: &[&LogStatistics], contributions: &[Contribution]) -> Vec<Option<Diagnosis>> {
+    let get_size = |site: usize| sites[site].reward_change.get_size();
+    let get_dates = |site: usize| -> Option<LogDates> { contributions.get(site)?.scores.summary.dates };
+    let find_threshold = |sizes: Vec<f32>| 2.0 * (MIN_REWARD_CHANGE + compute_median(sizes));
+    let threshold = find_threshold((0..sites.len()).map(get_size).collect());
+    let find_comparable_size = |site: usize, other: usize| match get_dates(site).zip(get_dates(other)) {
+        Some((LogDates { reward_step: Some(interval), .. }, dates)) => {
+            dates.can_show_step(interval).then(|| get_size(other))
+        }
+        Some((own_dates, dates)) => {
+            let length_ratio = own_dates.count_hours() as f32 / dates.count_hours() as f32;
+            Some(get_size(other).max(length_ratio * sites[other].reward_change.drift.abs()))
+        }
+        None => Some(get_size(other)),
+    };
+    let is_unshared = |site: usize| {
+        let others =
+            (0..sites.len()).step_by(sites.len().div_ceil(MAX_DATED_PEER_COUNT)).filter(|&other| other != site);
+        let sizes: Vec<f32> =
+            others.filter_map(|other| find_comparable_size(site, other)).chain([get_size(site)]).collect();
+        sizes.len() >= MIN_VOTER_COUNT && get_size(site) > find_threshold(sizes)
+    };
+    let diagnose_site = |site: usize| {
+        let kind = if sites[site].reward_change.step == 0.0 { Diagnosis::Drift } else { Diagnosis::StepChange };
+        (get_size(site) > threshold && is_unshared(site)).then_some(kind)
+    };
+    (0..sites.len()).into_par_iter().map(diagnose_site).collect()
 }
 
 #[cfg(test)]

@@ -1,22 +1,58 @@
 //! Checks a site's reward against its own history.
 
+use pessimist_task::Log;
+
 use super::sample::estimate_log_index;
 use super::training_set::TrainingSet;
+use crate::log_dates::GAIN_PERIOD_COUNT;
 use crate::random::Generator;
 use crate::statistics::{MIN_R_SQUARED, compute_mean, compute_root_mean_square};
 use crate::training::{SMALL_WIDTHS, TrainingOptions, create_architecture, create_network, draw_runs, take_rows};
 use crate::upload::RewardChange;
 
-/// The number of consecutive periods of a log that each get their own gain of the reward.
-const GAIN_PERIOD_COUNT: usize = 16;
 /// The learning rate of a period's gain, per row.
 const GAIN_LEARNING_RATE: f32 = 0.003;
+
+/// The start of each of a log's segments in microseconds, and its number of transitions, in the order of time.
+pub struct Timeline {
+    segments: Vec<(i64, usize)>,
+    step_seconds: f64,
+}
+
+impl Timeline {
+    pub fn from_log(log: &Log, step_seconds: f64) -> Self {
+        let segments = log.segments.iter();
+        let mut segments: Vec<_> =
+            segments.map(|segment| (segment.start_microseconds, segment.get_transition_rows().len())).collect();
+        segments.sort_unstable();
+        Self { segments, step_seconds }
+    }
+
+    /// Returns the hours since the Unix epoch by which the log had `fractions` of its transitions.
+    pub fn find_hours(&self, fractions: [f32; 2]) -> [i32; 2] {
+        let total_count: usize = self.segments.iter().map(|(_, count)| count).sum();
+        fractions.map(|fraction| {
+            let mut remaining_count = (f64::from(fraction) * total_count as f64) as usize;
+            let mut seconds = 0.0;
+            for &(start_microseconds, count) in &self.segments {
+                seconds = start_microseconds as f64 / 1e6 + remaining_count.min(count) as f64 * self.step_seconds;
+                let Some(rest @ 1..) = remaining_count.checked_sub(count) else { break };
+                remaining_count = rest;
+            }
+            (seconds / 3600.0).floor() as i32
+        })
+    }
+}
 
 /// Fits `reward = gain(period) * f(input)` over consecutive periods of the log, and describes the gains.
 ///
 /// The periods divide the whole log's `transition_count` evenly, and not the sample in `set`, which favors new rows. So
 /// the merge compares large and small logs at one resolution.
-pub fn measure_reward_change(set: &TrainingSet, transition_count: usize, generator: &mut Generator) -> RewardChange {
+pub fn measure_reward_change(
+    set: &TrainingSet,
+    transition_count: usize,
+    generator: &mut Generator,
+) -> (RewardChange, Option<[f32; 2]>) {
     let TrainingSet { order, dataset, features, residuals } = set;
     let transitions = &dataset.transitions;
     let column = transitions.columns.get_reward();
@@ -43,8 +79,8 @@ pub fn measure_reward_change(set: &TrainingSet, transition_count: usize, generat
 }
 
 /// Fits a line and a step at each index to `gains`, and returns the best fit's relative size if it explains most of
-/// their variance.
-fn describe_gains(gains: &[f32]) -> RewardChange {
+/// their variance. The second result is the part of the log that contains a step, in fractions.
+fn describe_gains(gains: &[f32]) -> (RewardChange, Option<[f32; 2]>) {
     let mean = compute_mean(gains.iter().copied());
     let variance = compute_mean(gains.iter().map(|gain| (gain - mean).powi(2)));
     let fit_shape = |get_value: &dyn Fn(usize) -> f32| {
@@ -57,10 +93,12 @@ fn describe_gains(gains: &[f32]) -> RewardChange {
     // A single period at either end is noisy, so it counts as half a step. Ignoring it would split the sites that share a
     // recent change into those that report it and those that report none.
     let fit_step = |start: usize| fit_shape(&|index| f32::from(index >= start));
-    let steps = (1..gains.len()).map(|start| (fit_step(start).0, fit_step(start.clamp(2, gains.len() - 2)).1));
-    let fits = steps.map(|(explained_variance, step)| (explained_variance, RewardChange { drift: 0.0, step }));
+    let fits = (1..gains.len()).map(|start| {
+        let change = RewardChange { drift: 0.0, step: fit_step(start.clamp(2, gains.len() - 2)).1 };
+        (fit_step(start).0, (change, Some([-0.5, 0.5].map(|offset| (start as f32 + offset) / gains.len() as f32))))
+    });
     let best = fits
-        .chain([(explained_variance, RewardChange { drift, step: 0.0 })])
+        .chain([(explained_variance, (RewardChange { drift, step: 0.0 }, None))])
         .max_by(|left, right| left.0.total_cmp(&right.0));
     best.filter(|fit| fit.0 > MIN_R_SQUARED * variance).map(|fit| fit.1).unwrap_or_default()
 }
@@ -72,9 +110,9 @@ mod tests {
 
     #[test]
     fn gains_are_described_as_a_step_a_drift_or_neither() {
-        assert_eq!(describe_gains(&[0.75, 0.75, 1.25, 1.25]), RewardChange { drift: 0.0, step: 0.5 });
-        assert_eq!(describe_gains(&[0.625, 0.875, 1.125, 1.375]), RewardChange { drift: 1.0, step: 0.0 });
-        assert_eq!(describe_gains(&[0.8, 1.2, 0.8, 1.2, 0.8, 1.2]), RewardChange::default());
+        assert_eq!(describe_gains(&[0.75, 0.75, 1.25, 1.25]).0, RewardChange { drift: 0.0, step: 0.5 });
+        assert_eq!(describe_gains(&[0.625, 0.875, 1.125, 1.375]).0, RewardChange { drift: 1.0, step: 0.0 });
+        assert_eq!(describe_gains(&[0.8, 1.2, 0.8, 1.2, 0.8, 1.2]).0, RewardChange::default());
     }
 
     /// See `journal/bugs/fixed/learner/bug-shared-price-rise-flags-site.md`.
@@ -98,7 +136,7 @@ mod tests {
                 })
             };
             let gains: Vec<f32> = (0..GAIN_PERIOD_COUNT).map(|period| compute_mean(list_gains(period))).collect();
-            describe_gains(&gains).get_size()
+            describe_gains(&gains).0.get_size()
         };
         for (total_count, percent) in [3000, 30_000].into_iter().flat_map(|count| (1..100).map(move |n| (count, n))) {
             let [large, small] = [total_count, SAMPLE_COUNT].map(|count| measure_size(count, percent as f32 / 100.0));

@@ -13,6 +13,7 @@ use super::pretraining::PretrainedNetworks;
 use super::saturation::{Saturation, apply_saturations};
 use super::training_set::{RowOrder, TrainingSet};
 use super::transitions::{Columns, Transitions};
+use crate::log_dates::LogDates;
 use crate::normalization::Normalizations;
 use crate::random::Generator;
 use crate::training::{LEARNING_RATE, TrainingOptions, create_network, take_columns};
@@ -43,6 +44,7 @@ pub struct Models {
     pub dynamics: DynamicsModel,
     pub dataset: Dataset,
     pub reward_change: RewardChange,
+    pub dates: LogDates,
 }
 
 /// Fits networks to one sample of a log.
@@ -157,7 +159,13 @@ pub fn fit_models(
     let mut dataset = dynamics.create_dataset(transitions);
     let mut set = TrainingSet::new(&dynamics, &dataset, order);
     let mut start = pretrained.map(|networks| networks.dynamics.clone());
-    let reward_change = measure_reward_change(&set, site.transition_count, fitter.generator);
+    let (reward_change, step_fractions) = measure_reward_change(&set, site.transition_count, fitter.generator);
+    let dates = LogDates {
+        log: site.timeline.find_hours([0.0, 1.0]),
+        reward_step: step_fractions
+            .filter(|_| reward_change.is_significant())
+            .map(|part| site.timeline.find_hours(part)),
+    };
     // With a time input the model extrapolates from the newest season, so only a log that has changed gets one.
     if reward_change.is_significant() {
         drop(set);
@@ -177,5 +185,15 @@ pub fn fit_models(
     }
     let options = TrainingOptions { weight_decay, ..fitter.get_dynamics_options(FINE_TUNING_RATE_FACTOR) };
     dynamics.train_network(start, &set, options, fitter.generator);
-    Models { behavior, uploaded_behavior, behaviors, cloned_policy, saturations, dynamics, dataset, reward_change }
+    Models {
+        behavior,
+        uploaded_behavior,
+        behaviors,
+        cloned_policy,
+        saturations,
+        dynamics,
+        dataset,
+        reward_change,
+        dates,
+    }
 }

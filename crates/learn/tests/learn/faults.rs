@@ -401,9 +401,8 @@ fn a_deviation_that_grows_beyond_the_log_is_not_inconsistent() {
     assert_eq!(list_faults(&candidate), []);
 }
 
-/// See `journal/bugs/open/bug-price-change-before-most-logs.md`.
+/// See `journal/bugs/fixed/learner/bug-price-change-before-most-logs.md`.
 #[test]
-#[should_panic(expected = "the longest log is flagged")]
 fn a_price_rise_before_most_logs_began_flags_no_site() {
     let mut logs = generate_logs(4, 1.5);
     logs[0] = generate_log(0, 6000, 4.0, 1.5);
@@ -411,6 +410,23 @@ fn a_price_rise_before_most_logs_began_flags_no_site() {
     logs[1..].iter_mut().for_each(|log| log.segments[0].start_microseconds = 3000 * 60_000_000);
     let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(1, |_, _| ());
     assert_eq!(list_faults(&candidate), [], "the longest log is flagged");
+}
+
+#[test]
+fn a_shared_price_change_flags_no_log_of_another_length() {
+    // Every log ends at row 24,000 of one calendar.
+    let list_flags = |row_counts: [usize; 4], get_price: fn(usize) -> f32| {
+        let create_log = |(seed, row_count): (u64, usize)| {
+            let (mut log, first_row) = (generate_log(seed, row_count, 5.0, 1.0), 24_000 - row_count);
+            log.segments[0].start_microseconds = first_row as i64 * 60_000_000;
+            log.rewards.iter_mut().zip(first_row..).for_each(|(reward, row)| *reward *= get_price(row));
+            log
+        };
+        let logs: Vec<_> = (0..).zip(row_counts).map(create_log).collect();
+        list_faults(&Fleet::new(&create_task(), &logs, create_settings()).run_rounds(1, |_, _| ()))
+    };
+    assert_eq!(list_flags([2000, 24_000, 24_000, 24_000], |row| if row < 23_600 { 1.0 } else { 1.5 }), []);
+    assert_eq!(list_flags([24_000, 8000, 8000, 8000], |row| 1.0 + row as f32 / 8000.0), []);
 }
 
 /// See `journal/bugs/open/bug-best-quarter-far-from-the-others.md`.

@@ -9,6 +9,6 @@ Case: `shared-price-rise-flags-site`. **Found by** a tester of the learner.
 **Fix.** The periods divide the whole log. A step in a single period at either end counts as half a step, so the reported size grows gradually with the rise's age.
 Equal periods alone would not do: as a rise aged, there would be a night on which some sites report all of it and most report none.
 
-**Cost.** A large log shows a new meter fault as late as a small one does. Logs of [different dates](../../open/bug-price-change-before-most-logs.md) are still compared as if they had the same.
+**Cost.** A large log shows a new meter fault as late as a small one does. Logs of different dates have [their own fix](bug-price-change-before-most-logs.md).
 
 **Test.** `a_price_rise_on_any_date_has_a_similar_size_in_a_large_and_a_small_log`.
