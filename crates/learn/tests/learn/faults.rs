@@ -415,7 +415,7 @@ fn a_price_rise_before_most_logs_began_flags_no_site() {
 #[test]
 fn a_shared_price_change_flags_no_log_of_another_length() {
     // Every log ends at row 24,000 of one calendar.
-    let list_flags = |row_counts: [usize; 4], get_price: fn(usize) -> f32| {
+    let check_fleet = |row_counts: [usize; 4], get_price: fn(usize) -> f32| {
         let create_log = |(seed, row_count): (u64, usize)| {
             let (mut log, first_row) = (generate_log(seed, row_count, 5.0, 1.0), 24_000 - row_count);
             log.segments[0].start_microseconds = first_row as i64 * 60_000_000;
@@ -423,10 +423,14 @@ fn a_shared_price_change_flags_no_log_of_another_length() {
             log
         };
         let logs: Vec<_> = (0..).zip(row_counts).map(create_log).collect();
-        list_faults(&Fleet::new(&create_task(), &logs, create_settings()).run_rounds(1, |_, _| ()))
+        let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+        assert_eq!(list_faults(&fleet.run_rounds(1, |_, _| ())), [], "row_counts {row_counts:?}");
+        // An agent of release 0.4.0 uploads no dates.
+        let faults = list_faults(&fleet.run_rounds(1, |_, upload| upload.metadata.clear()));
+        assert!(matches!(faults[..], [(0, _)]), "{faults:?} without dates, with row_counts {row_counts:?}");
     };
-    assert_eq!(list_flags([2000, 24_000, 24_000, 24_000], |row| if row < 23_600 { 1.0 } else { 1.5 }), []);
-    assert_eq!(list_flags([24_000, 8000, 8000, 8000], |row| 1.0 + row as f32 / 8000.0), []);
+    check_fleet([2000, 24_000, 24_000, 24_000], |row| if row < 23_600 { 1.0 } else { 1.5 });
+    check_fleet([24_000, 8000, 8000, 8000], |row| 1.0 + row as f32 / 8000.0);
 }
 
 /// See `journal/bugs/open/bug-best-quarter-far-from-the-others.md`.
