@@ -1,4 +1,4 @@
-"""Runs first nights of `pessimist compare` with the fleet check, in fleets of which a quarter is poor, faulty or absent.
+"""Runs first nights of `pessimist compare` with the fleet check, where a quarter is poor, faulty or absent.
 
 Prints a line for each fleet: the release's score with the sites' contexts and without, where 0 is the best present
 operator and 100 the oracle, the site policies' cost change, and the flags. Fails if a release does not beat that
