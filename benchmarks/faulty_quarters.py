@@ -16,8 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from benchmarks.consecutive_nights import SCALES
-
+SCALES = {"standard": 0.1, "hard": 0.1, "field": 0.25, "buildings": 0.25}
 # The arguments of `pessimist generate` for each kind of quarter.
 QUARTERS = {
     "clean": ["--scenario=no-poor"],

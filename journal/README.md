@@ -187,7 +187,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [noise-hides-lasting-cost](bugs/open/bug-noise-hides-lasting-cost.md): Noise hides a cost that builds up over days (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
-- [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
@@ -1059,6 +1058,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [false-quarter-blocks-releases](bugs/fixed/learner/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocked every release
 - [first-fit-refused-forever](bugs/fixed/learner/bug-first-fit-refused-forever.md): A fleet whose operators score below the untrained policy never got a policy
 - [flag-lapses-in-small-round](bugs/fixed/learner/bug-flag-lapses-in-small-round.md): A flagged site was merged in a round that missed another site
+- [flagged-evaluators-refuse-gains](bugs/fixed/learner/bug-flagged-evaluators-refuse-gains.md): Flagged sites made the fleet check refuse better versions
 - [flagged-sites-shape-the-merge](bugs/fixed/learner/bug-flagged-sites-shape-the-merge.md): Flagged sites shaped the merge
 - [fleet-score-drop](bugs/fixed/learner/bug-fleet-score-drop.md): The fleet check published a version whose score was 10% lower
 - [held-site-keeps-version-released-twice](bugs/fixed/learner/bug-held-site-keeps-version-released-twice.md): A held site kept a version that was released again and rolled back
@@ -1074,13 +1074,16 @@ One file for each design decision, measurement and bug, with the options that we
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
 - [one-step-episodes](bugs/fixed/learner/bug-one-step-episodes.md): A log of one-step episodes could not train
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
+- [overheated-buildings-ruin-shared-policy](bugs/fixed/learner/bug-overheated-buildings-ruin-shared-policy.md): Overheated buildings ruined the shared policy
 - [pilot-release-never-replaced](bugs/fixed/learner/bug-pilot-release-never-replaced.md): A pilot's release stayed after the fleet had grown
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
 - [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
+- [price-change-before-most-logs](bugs/fixed/learner/bug-price-change-before-most-logs.md): A shared price change flagged a log that covers other dates
 - [quarter-with-shifted-curve](bugs/fixed/learner/bug-quarter-with-shifted-curve.md): A quarter whose heating curve is 5 K off ruined the shared policy
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
+- [reversed-quarter-hides-reward-effect](bugs/fixed/learner/bug-reversed-quarter-hides-reward-effect.md): Reversed meters at a quarter of unlike plants ended every plant's saving
 - [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
 - [ruinous-release-outranks-good-versions](bugs/fixed/learner/bug-ruinous-release-outranks-good-versions.md): A release from wrong logs outranked later versions after their correction
 - [seasonal-window-restarts-policy](bugs/fixed/learner/bug-seasonal-window-restarts-policy.md): A log of one season counted as corrected

@@ -98,16 +98,18 @@ fn fleet_effects_stay_while_too_few_sites_that_measured_them_are_present() {
 /// At a margin of 40, a fresh start misses the optimum too; see journal/bugs/open/bug-best-quarter-far-from-the-others.md.
 #[test]
 fn corrected_logs_restart_the_policy_once() {
-    let mut fleet = Fleet::new(&create_task(), &generate_logs_with_margin(-8.0, 3000, 32.0), create_settings());
-    let wrong_cost = measure_cost(&fleet.run_rounds(8, |_, _| ()).model.get_policy());
-    fleet.replace_logs(&create_task(), &generate_logs_with_margin(0.0, 3000, 32.0));
-    fleet.models.clear();
-    let cost = measure_cost(&fleet.run_rounds(8, |_, _| ()).model.get_policy());
-    // The second round finds the evaluation states, as a task's first round does.
-    let is_trained: Vec<_> = fleet.models.iter().map(GlobalModel::is_trained).collect();
-    assert_eq!(is_trained, [false, false, true, true, true, true, true, true]);
-    assert!(cost < 0.25 * wrong_cost, "cost {cost} after {wrong_cost}");
-    assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
+    for (margin, can_reach_optimum) in [(32.0, true), (40.0, false)] {
+        let mut fleet = Fleet::new(&create_task(), &generate_logs_with_margin(-8.0, 3000, margin), create_settings());
+        let wrong_cost = measure_cost(&fleet.run_rounds(8, |_, _| ()).model.get_policy());
+        fleet.replace_logs(&create_task(), &generate_logs_with_margin(0.0, 3000, margin));
+        fleet.models.clear();
+        let cost = measure_cost(&fleet.run_rounds(8, |_, _| ()).model.get_policy());
+        // The second round finds the evaluation states, as a task's first round does.
+        let is_trained: Vec<_> = fleet.models.iter().map(GlobalModel::is_trained).collect();
+        assert_eq!(is_trained, [false, false, true, true, true, true, true, true], "margin {margin}");
+        assert!(!can_reach_optimum || cost < 0.25 * wrong_cost, "cost {cost} after {wrong_cost}");
+        assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present, "margin {margin}");
+    }
 }
 
 #[test]
