@@ -153,3 +153,22 @@ async def test_time_in_control_promotes_and_a_loss_or_more_violations_roll_back(
     assert '"restored_release":2' in history and "is_staged" not in history
     for name in (PILOT, OTHER_SITE):
         alliance.run_command("audit", "--config", "site.toml", machine=name)
+
+
+async def test_candidate_whose_every_attempt_ends_in_a_fallback_is_rolled_back(alliance):
+    await wait_for_release(alliance, PILOT, 1)
+    plant = alliance.plants[PILOT]
+    alliance.run_command("releases", "configure", "--first", "pilot", "--promote-after", "300d")
+    async with ControlledPlant(alliance.binary, alliance.root / PILOT, plant, OpcUaServer) as site:
+        site.poll_seconds = 0.02
+        site.start_control()
+        await site.advance_until_active()
+        # The doubled cost ends each attempt after one step, and spends no budget.
+        for _ in range(3 * STEPS_PER_DAY):
+            await site.wait_for_poll()
+            is_remote = site.outputs["write_active"]
+            cost = plant.advance_step(site.outputs["write_setpoint"] if is_remote else None)
+            plant.values["reward"] -= cost * is_remote
+            await site.publish_values()
+        await wait_for(lambda: get_status(alliance)["candidate"] is None, "the rollback")
+    assert "has ended each recent attempt" in get_status(alliance)["last_change"]["description"]

@@ -1,11 +1,12 @@
 //! A pilot's evidence on a candidate. The live process records it step by step, so neither a stopped agent nor a lost
 //! link can hide a budget that has refilled since.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_supervisor::Advisor;
+use pessimist_supervisor::{Advisor, FALLBACK_STEP_COUNT};
 use pessimist_types::{CandidateUsage, PlantMode, Release, ViolationRise};
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +16,35 @@ use crate::warning_limiter::WarningLimiter;
 
 /// The modes in which a setpoint can reach the plant.
 const ACTING_MODES: [PlantMode; 2] = [PlantMode::Control, PlantMode::Advice];
+/// The consecutive short attempts that raise an alarm. The fallbacks after them keep the loss below every budget.
+const MAX_SHORT_ATTEMPT_COUNT: usize = 8;
+const SHORT_ATTEMPTS_ALARM: &str = "a sudden loss or a violation has ended each recent attempt to use the candidate";
+
+/// An attempt is the steps with setpoints between two fallbacks of one series. It is short if a fallback lasts longer.
+#[derive(Default)]
+struct Attempts {
+    step_count: usize,
+    short_count: usize,
+}
+
+impl Attempts {
+    fn add_step(&mut self, has_setpoints: bool, is_fallback: bool) {
+        if is_fallback {
+            self.short_count += usize::from((1..FALLBACK_STEP_COUNT).contains(&std::mem::take(&mut self.step_count)));
+        } else if has_setpoints {
+            self.step_count += 1;
+            if self.step_count >= FALLBACK_STEP_COUNT {
+                self.short_count = 0;
+            }
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct UsageRecord {
     release: Release,
     control_seconds: f64,
-    /// The first budget that was exhausted after the candidate had acted.
+    /// The first budget that was exhausted after the candidate had acted, or `SHORT_ATTEMPTS_ALARM`.
     spent_budget: Option<String>,
     /// Another loop's budget has been exhausted since before the candidate acted.
     has_earlier_pause: bool,
@@ -44,18 +68,22 @@ pub struct UsageRecorder {
     acting_release: Option<Release>,
     /// The current record, which is ahead of its file after a failed write.
     record: Option<UsageRecord>,
+    /// Those of `record`'s release since this process began, by series.
+    attempts: BTreeMap<String, Attempts>,
     warnings: WarningLimiter,
 }
 
 impl UsageRecorder {
     pub fn new(policy_path: &Path, mode: PlantMode) -> Self {
-        Self { policy_path: policy_path.into(), mode, acting_release: None, record: None, warnings: Default::default() }
+        let (attempts, warnings) = Default::default();
+        Self { policy_path: policy_path.into(), mode, acting_release: None, record: None, attempts, warnings }
     }
 
     /// Follows each decision of `advisor`. The previous step had its setpoints in force for `control_seconds`.
     pub fn record_step(&mut self, advisor: &Advisor, has_setpoints: bool, control_seconds: f64) {
         let pause_reason = || advisor.get_supervisor_state().get_pause_reason();
-        if let Err(error) = self.update_record(pause_reason, has_setpoints, control_seconds) {
+        let fallback = advisor.get_supervisor_state().get_latest_fallback();
+        if let Err(error) = self.update_record(pause_reason, fallback, has_setpoints, control_seconds) {
             self.warnings.log_warning(error.context("cannot record the use of the candidate"));
         }
     }
@@ -63,6 +91,7 @@ impl UsageRecorder {
     fn update_record(
         &mut self,
         get_pause_reason: impl Fn() -> Option<&'static str>,
+        fallback: Option<(&str, bool)>,
         has_setpoints: bool,
         control_seconds: f64,
     ) -> Result<()> {
@@ -81,13 +110,21 @@ impl UsageRecorder {
             earlier_rises: violation_rises,
             ..UsageRecord::default()
         };
-        self.record = (self.record.take().filter(|record| record.release == release))
-            .or_else(|| stored.clone())
-            .or_else(|| has_setpoints.then(create_record));
+        if self.record.as_ref().is_none_or(|record| record.release != release) {
+            self.record = stored.clone().or_else(|| has_setpoints.then(create_record));
+            self.attempts.clear();
+        }
         let Some(record) = &mut self.record else { return Ok(()) };
         record.has_earlier_pause &= pause_reason.is_some();
         if !record.has_earlier_pause && record.spent_budget.is_none() {
             record.spent_budget = pause_reason.map(String::from);
+        }
+        if let Some((series, is_fallback)) = fallback {
+            let attempts = self.attempts.entry(series.into()).or_default();
+            attempts.add_step(has_setpoints, is_fallback);
+            if attempts.short_count >= MAX_SHORT_ATTEMPT_COUNT {
+                record.spent_budget.get_or_insert_with(|| SHORT_ATTEMPTS_ALARM.into());
+            }
         }
         // A step that a sudden loss or a violation has followed is no evidence for the candidate.
         if has_setpoints && previous_release == Some(release) {
@@ -143,6 +180,32 @@ mod tests {
     }
 
     #[test]
+    fn only_consecutive_short_attempts_of_one_candidate_in_one_series_raise_an_alarm() {
+        // Each attempt has a candidate, a series and a length.
+        let short = [(1, "a", 1); 4];
+        for (attempts, expected) in [
+            ([&short[..], &short].concat(), true),
+            ([&short[..], &short[1..]].concat(), false),
+            ([&short[..], &[(1, "a", FALLBACK_STEP_COUNT)], &short].concat(), false),
+            ([&short[..], &[(1, "b", FALLBACK_STEP_COUNT)], &short].concat(), true),
+            ([short, [(1, "b", 1); 4]].concat(), false),
+            ([short, [(2, "a", 1); 4]].concat(), false),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let policy_path = directory.path().join("policy.onnx");
+            let (mut recorder, mut has_alarm) = (UsageRecorder::new(&policy_path, PlantMode::Control), false);
+            for &(number, series, step_count) in &attempts {
+                let latest = install_candidate(directory.path(), number, None);
+                for is_fallback in (0..step_count + 2).map(|index| index >= step_count) {
+                    recorder.update_record(|| None, Some((series, is_fallback)), !is_fallback, 300.0).unwrap();
+                }
+                has_alarm = read_candidate_usage(&policy_path, &latest).unwrap().unwrap().alarm.is_some();
+            }
+            assert_eq!(has_alarm, expected, "{attempts:?}");
+        }
+    }
+
+    #[test]
     fn only_what_follows_the_first_step_of_a_candidate_counts() {
         let directory = tempfile::tempdir().unwrap();
         let policy_path = directory.path().join("policy.onnx");
@@ -161,7 +224,7 @@ mod tests {
             (2, None, None, false, (300, true)),
         ] {
             let latest = install_candidate(directory.path(), number, rise_percent);
-            recorder.update_record(|| pause_reason, has_setpoints, 300.0).unwrap();
+            recorder.update_record(|| pause_reason, None, has_setpoints, 300.0).unwrap();
             // Only the file survives a restart.
             recorder.record = None;
             let usage = read_candidate_usage(&policy_path, &latest).unwrap().unwrap();

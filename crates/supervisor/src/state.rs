@@ -176,6 +176,12 @@ impl SupervisorState {
         self.series.iter().filter(is_active).find_map(|(_, accounts)| accounts.get_pause_reason(&self.parameters))
     }
 
+    /// Returns the series of the latest step, and whether a violation or a sudden loss keeps the policy from acting there.
+    pub fn get_latest_fallback(&self) -> Option<(&str, bool)> {
+        let (name, accounts) = self.series.get_key_value(self.latest_series.as_ref()?)?;
+        Some((name, accounts.check_fallback().is_err()))
+    }
+
     /// Adds what only `other`, an earlier reading of the journal's path, has recorded.
     pub(crate) fn merge_from(&mut self, mut other: Self) {
         if self.series.is_empty() && !other.series.is_empty() {
