@@ -49,12 +49,16 @@ impl PrivatePaths {
             site_entries.flat_map(|path| list_linked_paths(&path, &directory, &command_paths)).collect();
         let site_paths = named_paths.clone();
         let (mut unvisited, mut visited) = (vec![directory.clone()], BTreeSet::new());
+        let mut linked_logs = Vec::new();
         while let Some(parent) = unvisited.pop() {
             if !visited.insert(parent.clone()) {
                 continue;
             }
             let entries: Vec<_> =
                 fs::read_dir(&parent).into_iter().flatten().flatten().map(|entry| entry.path()).collect();
+            let links =
+                entries.iter().filter(|path| path.is_symlink() && path.is_file() && find_log_stem(path).is_some());
+            linked_logs.extend(links.flat_map(|path| path.canonicalize()));
             for path in &entries {
                 if path.is_dir() && KEY_PATHS.iter().any(|key_path| path.join(key_path).exists()) {
                     named_paths.push(path.clone());
@@ -84,6 +88,10 @@ impl PrivatePaths {
             } else {
                 paths.roots.insert(path);
             }
+        }
+        if paths.is_inside_logs {
+            // A link's name shows a log too, whatever its target's is.
+            paths.roots.extend(linked_logs);
         }
         Ok(paths)
     }
