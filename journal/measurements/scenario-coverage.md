@@ -89,7 +89,7 @@ The scenario now deletes that directory before the drill. No second reader has c
 | A site's backup | Did not exist | Did not exist | By hand | By hand |
 | The supervisor and a trial | Did not exist | **Only the types were compared** | By hand | `the_states_of_format_version_1_are_continued`; by hand |
 | `control` | Did not exist | `a_pending_row_of_version_0_2_0_opens` | By hand | By hand |
-| `local` | **Not checked** | **Not checked** | By hand | By hand |
+| `local` | Fixture, added after 0.4.0 | Fixture, added after 0.4.0 | By hand | Fixture; by hand |
 
 The fixtures are in `tests/fixtures`, and `tests/operations/test_upgrade.py` opens them. The ledger tests apply each version's rules with today's types. No fixture has had a rotation, and
 the test of that record's layout was deleted in b2498ee0, so `record_of_the_rotated_keys_is_unchanged` is restored.
