@@ -191,7 +191,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
-- [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
+- [restore-loses-upload-lists](bugs/open/bug-restore-loses-upload-lists.md): A recovery from a backup loses the later upload lists (open)
 - [rotation-misses-unrecorded-revocation](bugs/open/bug-rotation-misses-unrecorded-revocation.md): A rotation of a stopped cluster misses a revocation that its machine has not stored (open)
 - [sandbox-rename-crosses-mounts](bugs/open/bug-sandbox-rename-crosses-mounts.md): A reference command cannot rename or link a file into an allowed path
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
@@ -211,6 +211,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [activate-ignores-further-task-proposal](bugs/fixed/cluster/bug-activate-ignores-further-task-proposal.md): `tasks activate` ignored a further task's proposal
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
+- [agents-first-upgrade-from-0-3-0](bugs/fixed/cluster/bug-agents-first-upgrade-from-0-3-0.md): The changelog's order of the upgrade stopped every policy in a cluster of 0.3.0
 - [allowed-path-exposes-shared-memory](bugs/fixed/cluster/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gave a command all of it
 - [applied-withdrawal-not-stored](bugs/fixed/cluster/bug-applied-withdrawal-not-stored.md): A site applied a withdrawal that it could not return
 - [archive-copy-counts-as-complete](bugs/fixed/cluster/bug-archive-copy-counts-as-complete.md): A copy of the archive counted as a complete source
@@ -289,6 +290,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [forbidden-release-after-restore](bugs/fixed/cluster/bug-forbidden-release-after-restore.md): After a restore, a policy outside the task's new limits kept the release
 - [forced-restore-ignores-late-withdrawal](bugs/fixed/cluster/bug-forced-restore-ignores-late-withdrawal.md): After a forced restore, a late site's withdrawal and revocations were discarded
 - [forced-sensor](bugs/fixed/cluster/bug-forced-sensor.md): A forced OPC UA value counted as a reading
+- [forgotten-task-uses-up-site-name](bugs/fixed/cluster/bug-forgotten-task-uses-up-site-name.md): A forgotten `--task` used up a site's name
 - [format-byte-keeps-replica-failed](bugs/fixed/cluster/bug-format-byte-keeps-replica-failed.md): A flipped format byte keeps a replica failed
 - [from-backup-issues-revoked-operator](bugs/fixed/cluster/bug-from-backup-issues-revoked-operator.md): `cluster create --from-backup` issued credentials under a revoked name
 - [full-copy-on-write-disk](bugs/fixed/cluster/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (a limit after a snapshot)
@@ -296,6 +298,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [full-disks-fail-run](bugs/fixed/cluster/bug-full-disks-fail-run.md): Full disks failed a run with a reference command, instead of delaying it
 - [full-leader-disk-stalls-run](bugs/fixed/cluster/bug-full-leader-disk-stalls-run.md): A leader's full disk stalled a run
 - [hang-in-first-cycle-slows-rounds](bugs/fixed/cluster/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds
+- [harmful-candidate-spends-no-budget](bugs/fixed/cluster/bug-harmful-candidate-spends-no-budget.md): A candidate that doubled the cost was never rolled back
 - [held-site-misses-withdrawal-after-forced-restore](bugs/fixed/cluster/bug-held-site-misses-withdrawal-after-forced-restore.md): A held site missed a withdrawal whose number a forced restore used again
 - [hidden-row](bugs/fixed/cluster/bug-hidden-row.md): A flipped bit hid a row on a running replica (J10)
 - [hidden-voter](bugs/fixed/cluster/bug-hidden-voter.md): `worker = true` left a hidden voter
@@ -332,6 +335,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
 - [leadership-alternates-between-tasks](bugs/fixed/cluster/bug-leadership-alternates-between-tasks.md): Two tasks passed the leadership back and forth until a run failed
 - [linked-export-is-bundled](bugs/fixed/cluster/bug-linked-export-is-bundled.md): A linked export in another format was bundled with the task
+- [linked-log-in-task-directory-is-bundled](bugs/fixed/cluster/bug-linked-log-in-task-directory-is-bundled.md): A linked log was bundled if the task's directory was the log directory
 - [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
@@ -427,6 +431,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-keeps-version-released-twice](bugs/fixed/cluster/bug-restore-keeps-version-released-twice.md): After a restore, a held plant kept a rolled-back version that was released twice
 - [restore-lifts-suspension](bugs/fixed/cluster/bug-restore-lifts-suspension.md): A restore lifted a suspension that the backup held
 - [restore-lifts-veto](bugs/fixed/cluster/bug-restore-lifts-veto.md): A restore lifted a plant's veto
+- [restore-loses-upload-records](bugs/fixed/cluster/bug-restore-loses-upload-records.md): A recovery from a backup lost the later receipts and outcomes
 - [restore-of-other-clusters-backup](bugs/fixed/cluster/bug-restore-of-other-clusters-backup.md): A restore accepted another cluster's backup
 - [restore-repeats-scheduled-night](bugs/fixed/cluster/bug-restore-repeats-scheduled-night.md): A restore repeated a scheduled night (restore-repeats-scheduled-night)
 - [restore-reverts-task](bugs/fixed/cluster/bug-restore-reverts-task.md): After a restore, the schedule returned to a replaced task

@@ -1,4 +1,4 @@
-"""Archives a task and a released binary's `local` output. Arguments, with PYTHONPATH=.:tests/operations: BINARY FIXTURE"""
+"""Archives a released binary's `local` output. Arguments, with PYTHONPATH=.:tests/operations: BINARY FIXTURE"""
 
 import json
 import subprocess

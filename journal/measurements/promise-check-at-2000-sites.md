@@ -54,7 +54,7 @@ The counts are those of seeds 0 to 3 after the fixes. Seed 4 ran on the developm
 |---|---|
 | P1: a version survives, never changes, and has no gaps | Held for 1,033 versions |
 | P2: each version lists its uploads, and none is merged twice or late | Held, with repeated, conflicting and interrupted uploads, and with lists in history files |
-| P3: each acknowledged upload is resolved | Held for 1,046,620 uploads, except in the [known issue](../bugs/open/bug-restore-loses-upload-records.md) of a recovery from a backup. Only those campaigns had `bytes_lost`: 2,569, each naming the restore |
+| P3: each acknowledged upload is resolved | Held for 1,046,620 uploads, except in the [known issue](../bugs/fixed/cluster/bug-restore-loses-upload-records.md) of a recovery from a backup. Only those campaigns had `bytes_lost`: 2,569, each naming the restore |
 | P4: no older version or release | Held at paused, isolated and rolled-back shards, beside a deposed leader, and at the shards of a lost cluster |
 | P5: quorum and gate | Held in each task. Production was checked as if no experiment had run. The copies around an experiment remain a [known issue](../bugs/open/bug-experiment-copies-pass-no-gate.md) |
 | Runs, holds and the membership survive, and take effect once | Held |

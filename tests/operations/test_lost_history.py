@@ -199,9 +199,29 @@ def test_site_applies_a_withdrawal_while_the_restore_waits_for_another_site(back
     assert "south" in get_restore(cluster)["awaited_sites"]
 
 
-@expect_open_bug("restore-loses-upload-records")
 def test_restore_recovers_the_uploads_after_the_backup(backed_up_cluster):
+    def list_uploads():
+        return {name: cluster.run_command("uploads", "--site", name) for name in ("north", "south")}
+
+    cluster = backed_up_cluster
+    cluster.add_site("south")
+    cluster.wait_for_policy("south", install_next_version(cluster))
+    expected = list_uploads()
+    assert [upload["version"] for upload in expected["north"]] == [6, 5, 4, 3, 2, 1]
+    complete_restore(cluster)
+    wait_until(lambda: list_uploads() == expected, "the sites' records")
+    assert cluster.get_site("north")["statistics"]["merged_count"] == 6
+    cluster.complete_run()
+    assert list_uploads()["north"][3:] == expected["north"]
+    cluster.run_command("audit")
+    warnings = cluster.run_command("audit", "--config", "site.toml", machine="north")["warnings"]
+    assert not any("upload of round" in warning for warning in warnings), warnings
+
+
+@expect_open_bug("restore-loses-upload-lists")
+def test_restore_recovers_the_upload_list_of_a_version_whose_sites_all_report(backed_up_cluster):
     install_next_version(backed_up_cluster)
     complete_restore(backed_up_cluster)
-    last_round = backed_up_cluster.get_site("north")["statistics"]["last_upload_round"]
-    assert_bug_is_fixed(last_round == 6, f"the last recorded upload is from round {last_round}")
+    wait_until(lambda: backed_up_cluster.get_site("north")["statistics"]["last_upload_round"] == 6, "the records")
+    status, _ = backed_up_cluster.call_node("a", "/v1/versions/6/uploads", "cluster/operator")
+    assert_bug_is_fixed(status == 200, f"the upload list of version 6 has the status {status}")

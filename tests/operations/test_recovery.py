@@ -104,8 +104,9 @@ def test_backup_and_root_restore_the_cluster_with_the_outcomes_that_sites_were_t
     shutil.copytree(fleet.root / "safe", fleet.root / "cluster/root")
     restore_cluster(fleet)
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
-    [upload] = fleet.run_command("uploads", "--round", 1)
-    assert (upload["receipt"]["site"], upload["status"], upload["version"]) == ("north", "merged", 1)
+    # The other sites return their later uploads for that round too.
+    [upload] = [upload for upload in fleet.run_command("uploads", "--round", 1) if upload["receipt"]["site"] == "north"]
+    assert (upload["status"], upload["version"]) == ("merged", 1)
     fleet.complete_run()
     assert sorted(list_version_hashes(fleet)) == list(range(7))
     fleet.run_command("audit")

@@ -8,8 +8,6 @@ from test_recovery import create_backup, restore_cluster
 from test_recovery_sources import wait_for_recovery_end
 from test_several_tasks import add_chiller_site, add_chiller_task
 
-from tools.harness.cluster import wait_until
-
 
 def test_report_with_a_new_key_does_not_confirm_that_the_archive_is_complete(deployment):
     url = create_directory_url(deployment)
@@ -65,14 +63,8 @@ def test_revoked_site_does_not_count_toward_the_majority_of_another_task(fleet):
     for name in ["north", "south", "west", "cold"]:
         fleet.stop_process(name)
     destroy_machines(fleet)
-    restore_cluster(fleet, "backup", "--wait", "1s")
+    restore_cluster(fleet, "backup", "--wait", "1h")
     fleet.run_command("sites", "revoke", "west")
     for name in ["north", "south", "cold"]:
         fleet.start_agent(name)
-
-    def get_status_after_reports():
-        status = fleet.run_command("status")
-        restore = status["state"]["restore"]
-        return None if restore and restore["awaited_sites"] else status
-
-    assert "needs over half" not in (wait_until(get_status_after_reports, "all reports").get("restore_gap") or "")
+    wait_for_recovery_end(fleet)

@@ -188,6 +188,10 @@ impl AgentState {
         }
     }
 
+    pub fn has_receipt_after(&self, round: u64) -> bool {
+        self.last_receipt.as_ref().is_some_and(|last| last.round > round)
+    }
+
     pub fn is_receipt_new(&self, receipt: &Receipt) -> bool {
         self.last_receipt.as_ref().is_none_or(|last| receipt.round > last.round)
     }

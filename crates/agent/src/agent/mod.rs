@@ -128,6 +128,7 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         latest_model: None,
         prefetch: None,
         trained_round: None,
+        returned_epoch: 0,
         round_retry: None,
         round_retry_delay: Duration::ZERO,
     };
@@ -206,6 +207,8 @@ struct Agent<'a> {
     prefetch: Option<Prefetch>,
     /// The round of the last upload that this process trained.
     trained_round: Option<Round>,
+    /// The last epoch to which this process has returned the records of its uploads.
+    returned_epoch: u64,
     /// The round that was skipped after a storage error, and when to try it again.
     round_retry: Option<(u64, Instant)>,
     round_retry_delay: Duration,
@@ -250,6 +253,9 @@ impl Agent<'_> {
         }
         if let Some(record) = self.state.observe_view(view).map_err(anyhow::Error::msg)? {
             self.append_records(&[record]).await?;
+        }
+        if view.epoch > self.returned_epoch && !view.is_restoring {
+            self.return_lost_uploads(view).await?;
         }
         let first_round = view.round.as_ref().map(get_first_round);
         self.trainer.take_if(|trainer| {

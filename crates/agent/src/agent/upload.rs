@@ -1,16 +1,17 @@
 //! Sends an upload, and fetches its outcome.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pessimist_protocol::ClientError;
-use pessimist_protocol::wire::ErrorCode;
-use pessimist_site_store::{Record, Slot};
+use pessimist_protocol::wire::{ErrorCode, MAX_RETURNED_UPLOAD_COUNT, ReturnedUploads, SiteView};
+use pessimist_site_store::{Record, Slot, read_history};
 use pessimist_types::{Hash, Receipt};
 
-use super::Agent;
+use super::{Agent, create_history_header};
 use crate::state::{get_current_release, is_work_obsolete};
 
 /// The time between two updates of an upload's progress.
@@ -80,6 +81,34 @@ impl Agent<'_> {
                  two agents use one identity"
             );
         }
+    }
+
+    /// Returns the receipts and outcomes that a recovery has lost. It must precede the site's next upload.
+    pub(super) async fn return_lost_uploads(&mut self, view: &SiteView) -> anyhow::Result<()> {
+        let last_round = view.last_upload.as_ref().map_or(0, |upload| upload.receipt.round);
+        let mut uploads = BTreeMap::new();
+        if self.state.has_receipt_after(last_round) {
+            let header = create_history_header(self.client.get_credentials());
+            read_history(&self.source.config.data_directory, &header, |record| {
+                if let Record::Upload(upload) = record
+                    && upload.receipt.round > last_round
+                {
+                    uploads.insert(upload.receipt.round, upload);
+                }
+                Ok(())
+            })?;
+        }
+        for page in Vec::from_iter(uploads.into_values()).chunks(MAX_RETURNED_UPLOAD_COUNT) {
+            match self.client.return_uploads(&ReturnedUploads { uploads: page.into() }).await {
+                Err(ClientError::Refused(error)) => {
+                    tracing::warn!(%error, "the cluster refused the records of the uploads that it has lost");
+                    break;
+                }
+                result => result?,
+            }
+        }
+        self.returned_epoch = view.epoch;
+        Ok(())
     }
 
     pub(super) async fn follow_upload(&mut self, round: u64) -> anyhow::Result<()> {

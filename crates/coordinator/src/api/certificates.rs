@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{ConnectInfo, Path, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, SiteCertificate};
+use pessimist_ledger::{Command, Queries, SiteCertificate, SiteStatus, TaskQueries};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
@@ -66,6 +66,23 @@ async fn create_token(
     Ok(Json(TokenReply { token: token.encode_text(), expires_at_ms }))
 }
 
+/// An enrolment ties the site's name to its task for good, so it must not follow a forgotten `--task`.
+async fn require_invited_task(coordinator: &Coordinator, site: &SiteId, task_name: &str) -> Result<()> {
+    coordinator.wait_for_read_barrier().await?;
+    let invited_name = coordinator.read_ledger(|ledger| {
+        let invited = ledger.select_task(ledger.get_site_task(site)?);
+        let is_other = ledger.find_task(task_name)?.is_some_and(|task| task != invited.task)
+            && invited.get_site(site)?.is_some_and(|site| site.status == SiteStatus::Invited);
+        is_other.then(|| invited.get_task_name()).transpose()
+    })?;
+    invited_name.map_or(Ok(()), |name| {
+        Err(Error::from_invalid_input(format!(
+            "site {site} was invited to task {name:?}, but its task.toml is of task {task_name:?}; replace that file, or \
+             ask for a token from `pessimist sites invite {site} --task NAME`"
+        )))
+    })
+}
+
 /// Exchange an enrolment token for a site certificate
 ///
 /// The token works once. Only a repeat with the same public key succeeds again.
@@ -76,6 +93,9 @@ async fn enrol_site(
     Json(request): Json<EnrolRequest>,
 ) -> Result<Json<IssuedCertificate>> {
     let TokenCaller { site, token_hash } = caller;
+    if let Some(name) = &request.task_name {
+        require_invited_task(&coordinator, &site, name).await?;
+    }
     let signing_request = SigningRequest::from_pem(&request.signing_request).map_err(Error::from_invalid_input)?;
     let lifetime = coordinator.config.certificate_lifetime_seconds;
     let lifetime = lifetime.map_or(DEFAULT_CERTIFICATE_LIFETIME, |seconds| Duration::from_secs(seconds.get()));

@@ -12,12 +12,12 @@ use pessimist_ledger::{
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, ErrorCode, FinishRestoreRequest, OpaqueBytes, RecoveryInvitation, RecoveryReport,
-    ReturnedDecisions, SignedRecords, SignedStatement, StatementBody,
+    ReturnedDecisions, ReturnedUploads, SignedRecords, SignedStatement, StatementBody,
 };
 use pessimist_types::{Hash, SiteId, UploadStatus};
 use utoipa_axum::routes;
 
-use super::access::{AdministratorCaller, ReportingSite, ReturningSite};
+use super::access::{AdministratorCaller, ReportingSite, ReturningSite, SiteCaller};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
@@ -37,6 +37,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(return_decisions))
         .routes(routes!(return_model))
         .routes(routes!(report_site))
+        .routes(routes!(return_uploads))
         .routes(routes!(finish_recovery))
         .routes(routes!(list_lost_versions))
 }
@@ -297,6 +298,24 @@ async fn report_site(
         outcomes.truncate(RECENT_UPLOAD_COUNT);
         let command = RecoveryCommand::ReportSite { site, key_hash, history, outcomes };
         coordinator.propose_command(Command::Recovery(command)).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Return the records of uploads that a recovery has lost
+///
+/// After the recovery's end, and before its next upload, a site returns the receipts and outcomes of the rounds after
+/// its view's `last_upload`. The cluster ignores those that do not fit the recovered history.
+#[utoipa::path(post, path = "/v1/recovery/uploads", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn return_uploads(
+    State(coordinator): CoordinatorState,
+    SiteCaller { id: site, .. }: SiteCaller,
+    Json(ReturnedUploads { mut uploads }): Json<ReturnedUploads>,
+) -> Result<StatusCode> {
+    let rounds = coordinator.read_ledger(|ledger| ledger.find_lost_rounds(&site))?;
+    uploads.retain(|upload| upload.receipt.site == site && rounds.contains(&upload.receipt.round));
+    if !uploads.is_empty() {
+        coordinator.propose_command(Command::Recovery(RecoveryCommand::ReturnUploads { site, uploads })).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -91,9 +91,12 @@ async fn token_enrols_once_and_replaces_the_previous_key() {
     let token = create_token_client(&cluster, 0).await;
     let create_request =
         |name| SigningRequest::create_pem(&load_or_create_key(&cluster.directory.path().join(name)).unwrap()).unwrap();
-    token.enrol_site(create_request("first")).await.unwrap();
-    let certificate = token.enrol_site(create_request("first")).await.unwrap();
-    assert_eq!(token.enrol_site(create_request("second")).await.unwrap_err().get_code(), Some(ErrorCode::TokenInvalid));
+    token.enrol_site(create_request("first"), None).await.unwrap();
+    let certificate = token.enrol_site(create_request("first"), None).await.unwrap();
+    assert_eq!(
+        token.enrol_site(create_request("second"), None).await.unwrap_err().get_code(),
+        Some(ErrorCode::TokenInvalid)
+    );
 
     let (directory, addresses) =
         (cluster.directory.path().join("first"), token.get_credentials().get_replica_addresses());

@@ -1,12 +1,13 @@
 //! The uploads that were pending in a restored state. The lost history may have merged them, so they stay pending until
-//! their sites report what they were told, or until the restore ends.
+//! their sites report what they were told, or until the restore ends. Afterwards the sites return their later
+//! uploads.
 
 use pessimist_types::{Receipt, RejectionReason, Upload, UploadStatus};
 
 use super::uploads::Resolution;
 use super::{Ledger, Outcome};
-use crate::tables::{DEFERRED, INTERRUPTED, SEALED, UPLOADS, WAITING, get_blob_table};
-use crate::{BlobKind, MAX_STALENESS, Queries, Rejection};
+use crate::tables::{DEFERRED, INTERRUPTED, SEALED, SITES, UPLOADS, WAITING, get_blob_table};
+use crate::{BlobKind, HistoryQueries, MAX_STALENESS, Queries, RecoveryQueries, Rejection};
 
 impl Ledger<'_> {
     pub(super) fn interrupt_pending_uploads(&mut self) -> Outcome<()> {
@@ -21,26 +22,58 @@ impl Ledger<'_> {
     }
 
     /// Ignores an impossible outcome, and one of an upload that is not interrupted.
-    pub(super) fn adopt_outcome(
-        &mut self,
-        Upload { receipt, status, version, reason, detail, .. }: Upload,
-    ) -> Outcome<()> {
-        if INTERRUPTED.get_record(self.store, &(receipt.round, receipt.site.clone()))?.as_ref() != Some(&receipt) {
+    pub(super) fn adopt_outcome(&mut self, upload: Upload) -> Outcome<()> {
+        let receipt = &upload.receipt;
+        if INTERRUPTED.get_record(self.store, &(receipt.round, receipt.site.clone()))?.as_ref() != Some(receipt) {
             return Ok(());
         }
-        let resolution = match (status, version, reason) {
+        self.convert_outcome(&upload)?.map_or(Ok(()), |resolution| self.resolve_interrupted_upload(receipt, resolution))
+    }
+
+    /// Returns `None` unless `upload` has an outcome that the lost history can have given it.
+    fn convert_outcome(&self, upload: &Upload) -> Outcome<Option<Resolution>> {
+        Ok(match (upload.status, upload.version, upload.reason) {
             (UploadStatus::Merged, Some(version), None) => {
-                if !list_eligible_versions(receipt.base_version).contains(&version)
-                    || self.store.has_upload_list(version)?
-                {
-                    return Ok(());
-                }
-                Resolution::MergedBeforeRestore { version }
+                let is_possible = list_eligible_versions(upload.receipt.base_version).contains(&version)
+                    && !self.store.has_upload_list(version)?;
+                is_possible.then_some(Resolution::MergedBeforeRestore { version })
             }
-            (UploadStatus::Rejected, None, Some(reason)) => Resolution::Rejected(Rejection { reason, detail }),
-            _ => return Ok(()),
+            (UploadStatus::Rejected, None, Some(reason)) => {
+                Some(Resolution::Rejected(Rejection { reason, detail: upload.detail.clone() }))
+            }
+            _ => None,
+        })
+    }
+
+    /// Records an upload that the lost history has acknowledged. Only its site vouches for it, so it must fit the
+    /// recovered versions, and changes no other site's records.
+    pub(super) fn adopt_lost_upload(&mut self, upload: Upload) -> Outcome<()> {
+        let receipt = upload.receipt.clone();
+        let Some(mut site) = self.store.get_site(&receipt.site)? else { return Ok(()) };
+        // A late upload can have made `last_upload_round` go back.
+        if !self.store.find_lost_rounds(&site.id)?.contains(&receipt.round)
+            || self.store.is_round_moved(receipt.round)?
+            || UPLOADS.get_record(self.store, &(receipt.round, site.id.clone()))?.is_some()
+        {
+            return Ok(());
+        }
+        if let Some(number) = upload.version {
+            let round = self.store.get_version(number)?.and_then(|version| version.manifest.round);
+            if round < Some(receipt.round) || site.statistics.last_merged_version >= Some(number) {
+                return Ok(());
+            }
+        }
+        let resolution = match upload.status {
+            UploadStatus::Pending => Some(Resolution::Rejected(self.create_final_rejection(receipt.base_version)?)),
+            _ => self.convert_outcome(&upload)?,
         };
-        self.resolve_interrupted_upload(&receipt, resolution)
+        let Some(resolution) = resolution else { return Ok(()) };
+        let previous_round = site.statistics.last_upload_round.replace(receipt.round);
+        site.statistics.last_upload_at_ms = Some(receipt.received_at_ms);
+        SITES.put_record(self.store, &site.id, &site)?;
+        let status = UploadStatus::Pending;
+        let upload = Upload { receipt, status, version: None, reason: None, detail: None, previous_round };
+        self.save_resolution(upload, resolution).map(drop)
     }
 
     /// Resolves the uploads whose outcome no site has reported.

@@ -105,6 +105,10 @@ impl Ledger<'_> {
             RecoveryCommand::ConfirmOutageWitnesses { decision_indexes } => {
                 self.confirm_outage_witnesses(decision_indexes)
             }
+            RecoveryCommand::ReturnUploads { site, uploads } => self.run_in_site_task(&site, |ledger| {
+                let mut own_uploads = uploads.into_iter().filter(|upload| upload.receipt.site == site);
+                own_uploads.try_for_each(|upload| ledger.adopt_lost_upload(upload))
+            }),
             RecoveryCommand::AnnounceExperiment => self.announce_experiment(),
             RecoveryCommand::EndArchiveOutage => self.end_archive_outage(),
             RecoveryCommand::SetUndecidedModels { mut hashes } => {
@@ -524,7 +528,8 @@ impl Ledger<'_> {
         if !(progress.has_majority || force) {
             return Err(CommandError::RestoreIncomplete(progress.describe_gap().unwrap_or_default()).into());
         }
-        let best_head = RECOVERY.get_record(self.store, &())?.unwrap_or_default().best_head;
+        let Recovery { best_head, has_fork, rule_revision, .. } =
+            RECOVERY.get_record(self.store, &())?.unwrap_or_default();
         self.state.chain.index = self.state.chain.index.max(best_head.index);
         // Without the latest model, a version is published before any site has stored a record of this epoch.
         let mut has_latest_model = true;
@@ -532,14 +537,17 @@ impl Ledger<'_> {
             has_latest_model &= ledger.state.latest_version.map_or(Ok(true), |latest| ledger.has_model(latest))?;
             Ok(())
         })?;
-        let is_gapless =
-            (progress.has_all_sites() || progress.is_source_complete) && !progress.has_lost_numbers && has_latest_model;
+        let is_gapless = progress.has_all_numbers() && !progress.has_lost_numbers && has_latest_model;
         let continued_chain = is_gapless.then_some((self.state.chain.generation, self.state.chain.records));
         self.update_recovery(|recovery| recovery.continued_chain = continued_chain)?;
         for (&task, &TaskProgress { last_round, .. }) in &progress.tasks {
             self.run_in_task(task, |ledger| {
                 let epoch = ledger.state.epoch;
                 ledger.state.last_round = last_round.max(u64::from(progress.has_lost_rounds) * epoch * EPOCH_STRIDE);
+                if rule_revision >= 1 {
+                    let last_round = if has_fork { 0 } else { last_round };
+                    ledger.update_task_recovery(|recovery| recovery.last_recovered_round = last_round)?;
+                }
                 if !is_gapless {
                     ledger.state.skip_numbers(epoch);
                 }

@@ -1,6 +1,7 @@
 //! The commands and the progress of a recovery. `apply/recovery.rs` has the protocol.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use pessimist_types::field_format::{AddedField, is_omitted, since_format_4};
 use pessimist_types::{Hash, Judgement, Release, SiteId, Upload};
@@ -8,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::{
-    GENERATIONS, RECOVERY, REGISTRY, RELEASES, REPORTS, RETURNED_REGISTRY, REVOKED_IDENTITIES, RUNS, Table,
-    UNRECORDED_ROWS, is_restriction_key,
+    GENERATIONS, RECOVERY, REGISTRY, RELEASES, REPORTS, RETURNED_REGISTRY, REVOKED_IDENTITIES, RUNS, TASK_RECOVERY,
+    Table, UNRECORDED_ROWS, is_restriction_key,
 };
 use crate::{
     ArchivedState, Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore,
@@ -130,6 +131,9 @@ pub enum RecoveryCommand {
     /// Must be applied before the start of the task's next experiment is proposed. The archive then has it, or the start
     /// follows `BeginArchiveOutage`.
     AnnounceExperiment,
+    /// Adds what `site` was told of its uploads after the recovery's source, in ascending order. It ignores those outside
+    /// `RecoveryQueries::find_lost_rounds`.
+    ReturnUploads { site: SiteId, uploads: Vec<Upload> },
 }
 
 /// What a recovery needs in order to apply a change of a site on top of an entry that returns later.
@@ -230,6 +234,9 @@ pub(crate) struct TaskRecovery {
     pub has_unknown_release: bool,
     /// See `Lease::lost_judgement`.
     pub lost_judgement: Option<Judgement>,
+    /// The last round of the recovered history, or 0 if a fork may have used the number of a round twice.
+    #[serde(default, with = "AddedField::<104>")]
+    pub last_recovered_round: u64,
 }
 
 /// What the sites of one task have reported.
@@ -256,6 +263,8 @@ pub struct RecoveryProgress {
     pub has_majority: bool,
     /// The recovered site registry is that of the latest head. Otherwise the recovery may not know every site.
     pub is_registry_complete: bool,
+    /// The same holds without the changes during this recovery.
+    is_prior_registry_complete: bool,
     /// A number after the recovered ones may be in use, although every site has reported.
     pub has_lost_numbers: bool,
     /// A site has seen a round that no record implies, as one of a run after a backup of release 0.3.0.
@@ -270,7 +279,13 @@ pub struct RecoveryProgress {
 impl RecoveryProgress {
     /// Tells whether no further site can add anything.
     pub fn has_all_sites(&self) -> bool {
-        self.has_majority && (self.is_source_complete || self.awaited_sites.is_empty() && self.is_registry_complete)
+        let is_registry_known = self.is_registry_complete || self.is_prior_registry_complete;
+        self.has_majority && (self.is_source_complete || self.awaited_sites.is_empty() && is_registry_known)
+    }
+
+    /// Tells whether no site can have seen a number that it has not reported. A replaced or revoked key reports none.
+    pub(crate) fn has_all_numbers(&self) -> bool {
+        self.is_source_complete || self.has_all_sites() && self.is_registry_complete
     }
 
     pub(crate) fn count_sites(&self) -> u32 {
@@ -357,6 +372,15 @@ pub trait RecoveryQueries: ReadStore {
     fn has_unconfirmed_records(&self, mark: RecordMark) -> StoreResult<bool> {
         let committed_count = RECOVERY.get_record(self, &())?.unwrap_or_default().committed_count;
         Ok(self.get_state()?.restore.is_some() && mark.count > committed_count && self.has_records(mark)?)
+    }
+
+    /// Returns the rounds for which `site` can still return an upload that the last recovery has lost. Each record names
+    /// the site's previous one, so its first new upload ends that.
+    fn find_lost_rounds(&self, site: &SiteId) -> StoreResult<RangeInclusive<u64>> {
+        let recovery = TASK_RECOVERY.get_record(self, &())?.unwrap_or_default();
+        let last_round = self.get_site(site)?.and_then(|site| site.statistics.last_upload_round);
+        let is_final = self.get_state()?.restore.is_none();
+        Ok(last_round.unwrap_or(0) + 1..=if is_final { recovery.last_recovered_round } else { 0 })
     }
 
     /// Tells whether the last recovery has skipped the numbers, and has yet to publish a version under the new ones.
@@ -498,9 +522,11 @@ pub(crate) fn compute_progress(
         let mut own_reports = reports.get(&entry.site).into_iter().flatten();
         own_reports.find(|(key_hash, _)| entry.get_key_hash().is_none_or(|expected| expected == *key_hash))
     };
-    let mut has_replaced_sites = false;
+    let (mut has_replaced_sites, mut prior_digest) = (false, Hash::default());
     for entry in registry.iter().filter(|_| rule_revision >= 1) {
-        let prior = find_prior_entry(store, entry, state.epoch)?.filter(|prior| prior.status.receives_releases());
+        let prior = find_prior_entry(store, entry, state.epoch)?;
+        prior_digest = prior.iter().fold(prior_digest, |digest, prior| prior.toggle_in_digest(digest));
+        let prior = prior.filter(|prior| prior.status.receives_releases());
         let (task, is_enrolled) = (tasks.entry(entry.task).or_default(), entry.status.receives_releases());
         has_replaced_sites |=
             prior.as_ref().map(RegistryEntry::get_key_hash) != is_enrolled.then(|| entry.get_key_hash());
@@ -545,6 +571,7 @@ pub(crate) fn compute_progress(
         awaited_sites,
         has_majority,
         is_registry_complete,
+        is_prior_registry_complete: rule_revision >= 1 && prior_digest == best_head.registry_digest,
         has_lost_numbers,
         has_lost_rounds,
         is_source_complete: is_complete && !has_lost_numbers && !has_lost_rounds && !may_lack_witness,

@@ -181,7 +181,8 @@ async fn enrol_site(
     let signing_request = SigningRequest::create_pem(&key_pem)?;
     let options = ClientOptions { proxy: config.proxy.clone(), ..ClientOptions::default() };
     let lock = lock_credentials(directory)?;
-    let certificate = Client::new(token_credentials, options)?.enrol_site(signing_request).await?;
+    let task_name = Task::load_file(config_path.with_file_name("task.toml")).ok().map(|task| task.name);
+    let certificate = Client::new(token_credentials, options)?.enrol_site(signing_request, task_name).await?;
     store_key(directory, &key_pem)?;
     let credentials =
         Credentials::create_in_directory(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;

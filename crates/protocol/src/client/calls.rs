@@ -103,9 +103,9 @@ impl Client {
     }
 
     /// Exchanges the enrolment token that authenticates this client for a PEM certificate.
-    pub async fn enrol_site(&self, signing_request: String) -> Result<String> {
+    pub async fn enrol_site(&self, signing_request: String, task_name: Option<String>) -> Result<String> {
         let reply: IssuedCertificate =
-            self.send_json(Method::POST, "/v1/enrol", &EnrolRequest { signing_request }).await?;
+            self.send_json(Method::POST, "/v1/enrol", &EnrolRequest { signing_request, task_name }).await?;
         Ok(reply.certificate)
     }
 
@@ -129,6 +129,10 @@ impl Client {
                 .await
         })
         .await
+    }
+
+    pub async fn return_uploads(&self, uploads: &ReturnedUploads) -> Result<()> {
+        self.send_command(Method::POST, "/v1/recovery/uploads", uploads).await
     }
 
     pub async fn report_to_recovery(&self, report: &RecoveryReport) -> Result<()> {

@@ -17,6 +17,7 @@ const MAX_RECORD_COUNT: usize = 2_000_000;
 const MAX_STATEMENT_COUNT: usize = 64;
 /// The most signed texts in one request. An agent sends 100.
 const MAX_SIGNED_TEXT_COUNT: usize = 1000;
+pub const MAX_RETURNED_UPLOAD_COUNT: usize = 100;
 
 /// Bytes that only `pessimist` interprets. JSON has them in base64.
 #[derive(Clone, Debug, PartialEq, ToSchema)]
@@ -162,4 +163,12 @@ pub struct RecoveryReport {
     /// What the site was told of the uploads in `pending_rounds`.
     #[serde(default)]
     pub outcomes: Vec<Upload>,
+}
+
+/// The body of `POST /v1/recovery/uploads`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReturnedUploads {
+    /// At most 100, in ascending order of their rounds.
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_RETURNED_UPLOAD_COUNT>")]
+    pub uploads: Vec<Upload>,
 }

@@ -184,6 +184,9 @@ pub struct DownloadQuery {
 pub struct EnrolRequest {
     /// A PKCS #10 request in PEM.
     pub signing_request: String,
+    /// The name in the site's `task.toml`. A first enrolment is refused if it is that of another task than the token's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task_name: Option<String>,
 }
 
 /// The reply to `POST /v1/enrol` and `POST /v1/renew`.

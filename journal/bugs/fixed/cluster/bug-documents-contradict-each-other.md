@@ -20,7 +20,7 @@ anchor of `docs/` and `deploy/` in `--help` or the tree.
 | X1 | Better than the best plant | **Open**, listed. It holds at 120 sites, but [not in small fleets of unlike plants](../../open/bug-shared-policy-on-unlike-plants.md), on `building`, or on one Hopper seed. |
 | X2 | Bad plants drag the policy down | [Fixed for wrong meters](../learner/bug-pollution-in-small-fleets.md). **Open** [below three sites](../site/bug-wrong-meter-in-a-fleet-of-two.md), listed. **Open**, not listed: [a quarter that errs only near the policy](../../open/bug-quarter-errs-near-the-policy.md) can lead it below the best operator. |
 | X3 | The brief's method and 20 MB uploads | The merge is the brief's, and the burst benchmark uses that size. **Open**, partly listed: a site trains its policy [once per release, or not at all](../../open/bug-critics-and-site-policies.md). |
-| X4 | No gaps, and nothing disappears | guarantees.md has the whole promise again. A forced restore skips numbers rather than reuse one. **Open**, listed: [a restore loses upload records](../../open/bug-restore-loses-upload-records.md). |
+| X4 | No gaps, and nothing disappears | guarantees.md has the whole promise again. A forced restore skips numbers rather than reuse one. **Open**, listed: [a restore loses upload records](bug-restore-loses-upload-records.md). |
 | X5 | Never publish a drop of over 2% | `--release-uncompared` releases a published version on request, and bypasses no gate. **Open**, listed: [the fleet check's drops](../learner/bug-fleet-score-drop.md), [false evaluators](../learner/bug-false-evaluators.md), [a task's first version](bug-new-policy-skips-gate.md). |
 | X6 | `round_refused` | Only sealed uploads get it; those of an open round stay pending (`save_refusal`). guarantees.md corrected. |
 | X7 | `--bootstrap` after lost disks | Ran. It is ignored if only the data is lost. New copies of all node directories equal a first start, and create an empty cluster, whose versions an earlier site refuses. recovery.md, deploy.md and the unit corrected. |
