@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Deref;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -76,6 +77,8 @@ pub struct NodeState {
     pub heartbeats: Arc<Heartbeats>,
     /// Why this node's disk counts as slow, if it does. `monitor_disk_latency` sets it.
     pub slow_disk_cause: Mutex<Option<String>>,
+    /// Whether only this node's Raft links reach the replicas. `step_down_while_impaired` sets it.
+    pub lacks_api_links: AtomicBool,
     /// `monitor_load` sets it.
     pub load: Mutex<NodeLoad>,
     pub site_turns: SiteTurns,
@@ -133,6 +136,7 @@ impl Coordinator {
             read_buffers: Arc::new(BufferPool::new(READ_BUDGET_BYTES)),
             heartbeats: Arc::default(),
             slow_disk_cause: Mutex::default(),
+            lacks_api_links: AtomicBool::default(),
             outage_witnesses: watch::Sender::default(),
             load: Mutex::default(),
             site_turns: SiteTurns::default(),

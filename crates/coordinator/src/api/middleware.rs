@@ -61,6 +61,8 @@ pub async fn handle_request(coordinator: &Coordinator, request: Request, router:
         response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("disk_slow"));
     } else if coordinator.load.lock().is_slow {
         response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("stalled"));
+    } else if coordinator.lacks_api_links.load(Ordering::Relaxed) {
+        response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("unreachable_peers"));
     }
     if is_change {
         let (administrator, status) = (&identity.name, response.status().as_u16());

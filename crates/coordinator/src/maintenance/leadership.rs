@@ -40,6 +40,7 @@ pub async fn step_down_while_impaired(coordinator: Arc<Coordinator>) {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let status = coordinator.consensus.get_status();
         let voters = status.get_voters();
+        coordinator.lacks_api_links.store(coordinator.detect_missing_api_links(&voters), Ordering::Relaxed);
         let Some(Impairment { cause, shared_kind }) = coordinator.find_impairment(&voters) else {
             (impaired_since, delay, attempt_count) = (None, STEP_DOWN_DELAY, 0);
             continue;
@@ -72,6 +73,14 @@ fn is_majority(other_count: usize, voters: &[Member]) -> bool {
 }
 
 impl Coordinator {
+    /// Such a node answers polls, but can neither fetch a model nor store an upload's copies on the replicas.
+    fn detect_missing_api_links(&self, voters: &[Member]) -> bool {
+        let mut peers: Vec<_> = voters.iter().map(|voter| self.peers.get_member_peer(voter)).collect();
+        peers.retain(|peer| !self.peers.is_own_peer(peer));
+        let reached_count = peers.iter().filter(|peer| !self.peers.is_persistently_unreachable(peer)).count();
+        reached_count < peers.len().min((voters.len() / 2).max(1)) && self.consensus.get_contact().has_quorum
+    }
+
     fn find_impairment(&self, voters: &[Member]) -> Option<Impairment> {
         if let Some(cause) = self.find_own_fault(voters) {
             return Some(Impairment { cause, shared_kind: None });

@@ -3,15 +3,19 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pessimist_ledger::RunStatus;
+use pessimist_ledger::{RunStatus, TaskId};
+use pessimist_protocol::pki::Credentials;
+use pessimist_protocol::tls::create_http_client_builder;
+use pessimist_protocol::wire::AVOID_HEADER;
+use pessimist_types::Hash;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, create_client, wait_until};
 
 const LISTEN_PORT_OFFSET: u16 = 300;
 
-/// Listens on `address`, and moves it. While `blocked_name` is `name`, the proxy closes all its connections. It holds each new
+/// Listens on `address`, and moves it. While `blocked_name` contains `name`, the proxy closes all its connections. It holds each new
 /// connection for `setup_delay`.
 fn insert_proxy(address: &mut SocketAddr, name: String, blocked_name: watch::Receiver<String>, setup_delay: Duration) {
     let listener = std::net::TcpListener::bind(*address).unwrap();
@@ -29,7 +33,7 @@ fn insert_proxy(address: &mut SocketAddr, name: String, blocked_name: watch::Rec
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
-                    _ = blocked_name.wait_for(|blocked_name| *blocked_name == name) => {}
+                    _ = blocked_name.wait_for(|blocked_name| blocked_name.contains(&name)) => {}
                     _ = forward_bytes => {}
                 }
             });
@@ -48,6 +52,45 @@ async fn leader_that_accepts_no_raft_connection_is_replaced() {
     // The score of the initial model needs a follower's read barrier.
     cluster.start_run(1).await;
     cluster.wait_until_opened(1).await;
+}
+
+#[tokio::test]
+async fn follower_without_api_links_sends_its_sites_away_and_refuses_to_score() {
+    let blocked_name = watch::Sender::new(String::new());
+    let cluster = Cluster::start_with(3, 0, 3, |config| {
+        insert_proxy(&mut config.api_listen_address, config.name.clone(), blocked_name.subscribe(), Duration::ZERO);
+    })
+    .await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let index = (cluster.find_leader().await + 1) % 3;
+    let http = create_http_client_builder(cluster.sites[0].get_credentials()).build().unwrap();
+    let wait_for_avoid_header = async |is_expected| {
+        let has_header = async || {
+            let reply = http.get(format!("https://{}/v1/ping", cluster.get_address(index))).send().await.ok()?;
+            (reply.headers().contains_key(AVOID_HEADER) == is_expected).then_some(())
+        };
+        wait_until("the follower's advice to its sites changes", has_header).await;
+    };
+    blocked_name.send_replace([1, 2].map(|offset| cluster.configs[(index + offset) % 3].name.clone()).join(" "));
+    wait_for_avoid_header(true).await;
+
+    // The follower lacks this model, and a fetch over a link that drops its packets would outlast the leader's hedge.
+    let key = serde_json::json!({
+        "task": TaskId::FIRST, "run": round.run, "round": round.round, "active_site_count": 3,
+        "model_hash": Hash::digest_bytes(b"model"), "reference_digest": Hash::digest_bytes(&[]),
+        "software_version": format!("{} with learner {}", env!("CARGO_PKG_VERSION"), pessimist_learn::LEARNER_VERSION),
+    });
+    let node = create_client(Credentials::load_directory(&cluster.configs[index].credentials_directory).unwrap());
+    let is_refused = async || {
+        let body = serde_json::json!({"key": key, "uploads": []}).to_string().into();
+        let error = cluster.call_node(&node, index, "POST", "/v1/internal/scores", body).await.err()?;
+        (error.message == "it cannot reach the leader").then_some(())
+    };
+    wait_until("the follower refuses to score", is_refused).await;
+
+    blocked_name.send_replace(String::new());
+    wait_for_avoid_header(false).await;
 }
 
 #[tokio::test]

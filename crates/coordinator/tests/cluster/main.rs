@@ -7,6 +7,7 @@ mod confirmed_scores;
 mod harness;
 mod impaired_leaders;
 mod large_fleets;
+mod last_round;
 mod links;
 mod patches;
 mod reference_commands;

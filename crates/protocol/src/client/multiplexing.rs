@@ -6,11 +6,12 @@ use std::sync::MutexGuard;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use reqwest::Method;
+use reqwest::{Method, Response};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{CONNECT_TIMEOUT, Client, DEMOTION_DURATION};
 use crate::tls::create_multiplexed_client_builder;
+use crate::wire::AVOID_HEADER;
 
 /// The number of active sites from which a site's requests share one connection, since a node lacks the descriptors for
 /// three of each site. A smaller fleet uses separate connections, so that no heartbeat queues behind an upload on a
@@ -26,6 +27,10 @@ const RECENT_FAILURE_AGE: Duration = Duration::from_secs(15);
 pub(super) struct MultiplexedConnection {
     http: reqwest::Client,
     replied_at: Option<Instant>,
+}
+
+fn can_serve_sites(readiness_reply: Response) -> bool {
+    !readiness_reply.status().is_server_error() && !readiness_reply.headers().contains_key(AVOID_HEADER)
 }
 
 impl Client {
@@ -101,7 +106,7 @@ impl Client {
                 tokio::spawn(async move {
                     let reply =
                         timeout(CONNECT_TIMEOUT, client.build_request(Method::GET, &address, "/v1/ready").send());
-                    if reply.await.is_ok_and(|reply| reply.is_ok_and(|reply| !reply.status().is_server_error())) {
+                    if reply.await.is_ok_and(|reply| reply.is_ok_and(can_serve_sites)) {
                         client.lock_failure_times().remove(&address);
                     }
                     client.close_spare_connections();

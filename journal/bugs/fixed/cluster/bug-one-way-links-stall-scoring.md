@@ -15,4 +15,4 @@ fetch to time out. The leader's pings succeeded, so it asked the next holder onl
 
 **Rejected.** A shorter `HEDGE_DELAY` would score large uploads twice on busy nodes.
 
-**Test.** The fault `cut_api_links` with five replicas, which meets the case only in some runs. For the table, it was repeated for up to 12 publications.
+**Test.** `follower_without_api_links_sends_its_sites_away_and_refuses_to_score`. The fault `cut_api_links` with five replicas meets the case only in some runs. For the table, it was repeated for up to 12 publications.

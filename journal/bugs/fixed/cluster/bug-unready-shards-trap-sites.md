@@ -1,6 +1,6 @@
 # A large fleet's sites kept returning to shards that could not serve them
 
-Case: `unready-shards-trap-sites`. **Found by** a tester of the core. With 1,050 sites, three shards that the leader or the sites could not reach stalled the rounds, although the replicas were healthy.
+Case: `unready-shards-trap-sites`. Case: `unreachable-shards-trap-sites`. **Found by** a tester of the core. With 1,050 sites, three shards that the leader or the sites could not reach stalled the rounds, although the replicas were healthy.
 
 **Cause.** Each failover forgot the failures that were over 15 s old, and shards rank first. Three slow failures take longer than that, so the first shard was preferred again before the site had used a replica for long.
 A demotion also ended when the node answered a ping, which a shard without a leader does.
