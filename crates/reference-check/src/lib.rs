@@ -5,6 +5,7 @@ mod command;
 mod mounts;
 mod private_files;
 mod sandbox;
+mod scheduling_filter;
 mod watchdog;
 
 use std::ops::Deref;

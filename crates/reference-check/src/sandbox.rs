@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::TaskBundle;
 use crate::mounts::{HAS_MOUNT_NAMESPACES, Mount, add_mounts};
+use crate::scheduling_filter::SchedulingFilter;
 
 /// An older kernel enforces the rights that it knows. The first version already covers reading.
 const LANDLOCK_ABI: ABI = ABI::V6;
@@ -144,12 +145,13 @@ impl Sandbox {
                 command.env_remove(name);
             }
         }
-        let mut ruleset = Some(ruleset);
+        let (mut ruleset, filter) = (Some(ruleset), SchedulingFilter::new());
         let restrict_child = move || {
             // With its capabilities, root could read the node's memory through /proc/kcore.
             let empty = CapabilitySet::empty();
             set_capabilities(None, CapabilitySets { effective: empty, permitted: empty, inheritable: empty })?;
             ruleset.take().map(RulesetCreated::restrict_self).transpose().map_err(|_| io::Error::last_os_error())?;
+            filter.install_filter();
             Ok(())
         };
         // SAFETY: the closure makes only system calls and does not allocate, so it is safe between fork and exec.

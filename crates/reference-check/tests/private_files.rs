@@ -197,3 +197,16 @@ fn command_with_an_allowed_path_cannot_change_the_mode_of_the_data_directory() {
     run_script(directory.path(), "chmod 755 ../../..; echo 1", &[cache.to_str().unwrap()]);
     assert_eq!(data_directory.metadata().unwrap().mode() & 0o777, 0o700);
 }
+
+#[test]
+fn command_changes_its_own_limits_and_priority_but_not_the_nodes() {
+    let read_settings = || {
+        let limits = fs::read_to_string("/proc/self/limits").unwrap();
+        (limits, rustix::process::getpriority_process(Some(rustix::process::getpid())).unwrap())
+    };
+    let (directory, expected) = (tempfile::tempdir().unwrap(), read_settings());
+    let changes = "prlimit --pid $PPID --msgqueue=1:1; renice -n 19 -p $PPID";
+    let script = format!("{changes}\n[ $(nice -n 40 nice) = 19 ] && prlimit --nofile=77 sh -c 'ulimit -n'");
+    assert_eq!(run_script(directory.path(), &script, &[]), 77.0);
+    assert_eq!(read_settings(), expected);
+}
