@@ -69,6 +69,7 @@ CAMPAIGNS = {
         ["kill_leader", "wipe_disk", "hang_reference_command", "recover_from_archive"],
         {"has_archive": True, "second_task_site_count": 5},
     ),
+    "overload": (3, 1, ["flood_from_one_site", "overload_replicas"], {}),
     "clocks": (3, -1, ["set_clocks_ahead", "set_clocks_behind", "change_task"], {}),
     "impaired_leader": (3, 1, ["cut_api_links", "stall_fsync"], {}),
     "impaired_minority": (5, 1, ["cut_api_links"], {}),
