@@ -368,6 +368,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-disk-of-sole-replica](bugs/fixed/cluster/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself
 - [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
+- [one-site-floods-valid-requests](bugs/fixed/cluster/bug-one-site-floods-valid-requests.md): One site's valid requests could more than double the others' rounds
 - [one-way-links-stall-scoring](bugs/fixed/cluster/bug-one-way-links-stall-scoring.md): Two replicas that could not call the others stalled rounds for 40 s
 - [other-disk-demotes-archive](bugs/fixed/cluster/bug-other-disk-demotes-archive.md): `--other-disk` turned a complete archive into a backup
 - [outage-during-recovery-reuses-version-number](bugs/fixed/cluster/bug-outage-during-recovery-reuses-version-number.md): An outage during a recovery gave version numbers a second hash
@@ -405,6 +406,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-undoes-acknowledged-site-status](bugs/fixed/cluster/bug-recovery-undoes-acknowledged-site-status.md): The end of a recovery undid an acknowledged revocation or resumption
 - [recovery-with-only-the-root](bugs/fixed/cluster/bug-recovery-with-only-the-root.md): `recover` with only `root` did not refuse a working cluster
 - [reference-command-changes-key-modes](bugs/fixed/cluster/bug-reference-command-changes-key-modes.md): A reference command could make the authority's key readable
+- [reference-command-changes-node-limits](bugs/fixed/cluster/bug-reference-command-changes-node-limits.md): A reference command could change the node's resource limits and priority
 - [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
 - [reference-command-copies-accumulate](bugs/fixed/cluster/bug-reference-command-copies-accumulate.md): A reference command's read-only files stayed on the node
 - [reference-command-deletes-runtime-record](bugs/fixed/cluster/bug-reference-command-deletes-runtime-record.md): A reference command could delete the runtime records
@@ -482,6 +484,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
 - [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
 - [shard-removal-leaves-one-copy](bugs/fixed/cluster/bug-shard-removal-leaves-one-copy.md): Uploads that arrived during a shard's removal lost a copy
+- [shard-without-model-delays-rounds](bugs/fixed/cluster/bug-shard-without-model-delays-rounds.md): A node that could not call the replicas kept its sites
 - [shared-uplink-collapses-uploads](bugs/fixed/cluster/bug-shared-uplink-collapses-uploads.md): Hosted sites that shared a slow uplink stalled their uploads
 - [signing-key-not-rotated](bugs/fixed/cluster/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8)
 - [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages

@@ -104,13 +104,25 @@ async def throttle_replicas(replicas: list[Replica]) -> None:
             replica.send_signal(signal.SIGCONT)
 
 
+async def expect_upload_to_new_round(injector: Injector) -> None:
+    async with injector.expect_completion("liveness", "an upload to a new round of the overloaded replicas", 60):
+        last_round = (await injector.workload.get_status())["state"]["last_round"]
+        await injector.workload.wait_for_status(
+            lambda status: (
+                status["round"] and status["round"]["round"] > last_round and status["round"]["reported_count"]
+            )
+        )
+
+
 async def overload_replicas(injector: Injector) -> None:
     """Every replica runs for a quarter of the time, as under a CPU quota, beside a flood of valid requests."""
     await injector.begin_fault(list_names(injector.replicas))
     throttle = asyncio.create_task(throttle_replicas(injector.replicas))
     try:
         async with run_flood(injector, "repeated"):
-            await measure_rounds(injector, "while the replicas are overloaded")
+            # Whether a round reaches its quorum within its timeout depends on the machine's speed.
+            for _ in range(MEASURED_ROUND_COUNT):
+                await expect_upload_to_new_round(injector)
     finally:
         throttle.cancel()
         await asyncio.wait([throttle])

@@ -8,7 +8,7 @@ and none for their sum. A hung mount exhausted the threads in the same way.
 | A command | 32 MiB, and the ledger's own checks before the proposal | `Session::commit_proposal`, `find_refusal` |
 | A message of proposals or entries | Takes no further command at 1 MiB. An append's timeout allows 1 Mbit/s | `MAX_BATCH_BYTES` |
 | The log in memory | 32 MiB before the checkpoint, and about 16 MiB after it | `compaction.rs` |
-| A site's key | 64 requests, 1 large body, 2 queued reads | `key_budget.rs` |
+| A site's key | 250 requests a second; 64 requests, 1 large body, 2 queued reads | `key_budget.rs` |
 | An administrator's key | 1,024 requests, 4 large bodies, 4 queued reads | `key_budget.rs` |
 | Operations on archive directories | 128 in a process | `requests.rs` |
 
@@ -23,4 +23,9 @@ Only the chosen ones were built.
 - **A runtime of its own for the archive** bounds the threads, but its queue would keep every abandoned write. **Permits alone** never find a new mount at the same path, since the old calls never return.
   So the attempts continue, ever more rarely: 20 to 50 threads in the test's simulated day.
 
-The rate of a site's valid requests has no limit.
+## The rate of a site's requests
+
+It had no limit at first. A request beyond the rate waits, since a refusal costs about as much as a reply, and the key's 64 requests bound those that wait.
+
+The fault `flood_from_one_site` times three publications before and during each kind of flood. The slowest kind took 1.7 to 2.5 times as long without the limit (four runs), and 1.05 to 3.2 with it (six runs).
+These are development builds with three replicas and 20 sites, on 32 cores with a load of 70 to 100, which changed within a run, so these figures show no gain.

@@ -38,4 +38,13 @@ The leader steps down, since only it can do so without disturbing a working clus
 A full disk or a failing archive can affect all replicas at once. The successor must then answer pings and report no such problem, so that equal replicas hold no elections.
 For the archive, the leader first has 10 s to suspend it.
 
+`availability --fault leader` applies each fault for 35 s, with an archive and four agents. These are the longest times without a new version, in seconds, with three and five replicas (one run each, at `dc2c047e`):
+
+| Fault of the leader | Both ports | API port | Raft port |
+|---|---|---|---|
+| Inbound connections | 7.2, 7.3 | 1.5, 1.4 | 7.7, 7.1 |
+| Outbound connections | 3.0, 2.9 | 9.6, 9.2 | 17.4, 17.3 |
+
+A full disk cost 1.5 and 1.3, a stalled one 6.3 and 6.2, a failing one 1.4 and 4.3, a failing archive 5.3 and 6.1, and a failing check 1.5 and 1.4. The node was not ready under each fault of its Raft port or its disk.
+
 Rejected without a trial: stepping down after any repeated failure of the driver. One task's permanent failure would then cancel the other tasks' merges in each term.

@@ -9,6 +9,7 @@ The sockets took each body at once, so every request seemed idle. Each site then
 - A node that has just answered any of the sites gets no ping.
 
 In one run of the same case, all 20 uploads were acknowledged and the round published after 97 s, with 3.3 MB on the link. The two changes were not measured separately.
+With 120 sites on 1 Mbit/s and a round that waits for all, every upload was acknowledged within 131 s, with 17.7 MB on the link for 9.1 MB of uploads (one run).
 
 | Option that was not built | Why |
 |---|---|

@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use pessimist_protocol::pki::{CertificateInfo, Role};
 use pessimist_protocol::wire::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until};
 
 use super::access::get_certificate;
 use super::middleware::{DrainingBody, discard_body};
@@ -22,6 +24,8 @@ use crate::error::{Error, Result};
 
 /// The size above which a request body counts as large. A poll has about 1 kB.
 const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
+/// The requests that a key may start without `Limits::request_interval`.
+const BURST_REQUEST_COUNT: u32 = 500;
 
 struct Limits {
     /// Requests, from their headers until the connection has taken the whole reply.
@@ -30,11 +34,15 @@ struct Limits {
     large_body_count: usize,
     /// Those of them in a `ReadQueue`.
     queued_read_count: usize,
+    /// The least mean time between the starts of two requests.
+    request_interval: Duration,
 }
 
 /// An audit beside the agent has about 20 requests.
-const SITE_LIMITS: Limits = Limits { request_count: 64, large_body_count: 1, queued_read_count: 2 };
-const ADMINISTRATOR_LIMITS: Limits = Limits { request_count: 1024, large_body_count: 4, queued_read_count: 4 };
+const SITE_LIMITS: Limits =
+    Limits { request_count: 64, large_body_count: 1, queued_read_count: 2, request_interval: Duration::from_millis(4) };
+const ADMINISTRATOR_LIMITS: Limits =
+    Limits { request_count: 1024, large_body_count: 4, queued_read_count: 4, request_interval: Duration::ZERO };
 
 tokio::task_local! {
     /// The budget of the request that the current task serves.
@@ -46,13 +54,24 @@ struct KeyBudget {
     requests: Arc<Semaphore>,
     large_bodies: Arc<Semaphore>,
     queued_reads: Arc<Semaphore>,
+    /// When the next request would start without the burst.
+    next_start: tokio::sync::Mutex<Instant>,
 }
 
 impl KeyBudget {
     fn new(limits: &'static Limits) -> Self {
         let counts = [limits.request_count, limits.large_body_count, limits.queued_read_count];
         let [requests, large_bodies, queued_reads] = counts.map(Semaphore::new).map(Arc::new);
-        Self { limits, requests, large_bodies, queued_reads }
+        Self { limits, requests, large_bodies, queued_reads, next_start: Instant::now().into() }
+    }
+
+    /// Delays a request instead of refusing it, since a refusal costs the node about as much as a reply.
+    async fn pace_request(&self) {
+        let (mut next_start, interval) = (self.next_start.lock().await, self.limits.request_interval);
+        if *next_start - Instant::now() > interval * BURST_REQUEST_COUNT {
+            sleep_until(*next_start - interval * BURST_REQUEST_COUNT).await;
+        }
+        *next_start = Instant::now().max(*next_start) + interval;
     }
 }
 
@@ -140,6 +159,7 @@ pub async fn enforce_budget<F: Future<Output = Response>>(
         discard_body(body);
         return Err(create_busy_error(budget.limits.request_count, "requests in progress"));
     };
+    budget.pace_request().await;
     // An upload is streamed, and `PartialUploads` limits those of a site.
     let segments: Vec<_> = parts.uri.path().splitn(7, '/').collect();
     let is_upload = parts.method == Method::PUT && matches!(segments[..], ["", "v1", "sites", _, "uploads", _]);
@@ -156,4 +176,20 @@ pub async fn enforce_budget<F: Future<Output = Response>>(
     let (parts, body) = response.into_parts();
     let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(std::io::Error::other)?;
     Ok(Response::from_parts(parts, attach_guard(bytes, (request_permit, budget)).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_sites_requests_beyond_the_burst_are_paced() {
+        for (limits, request_count, expected_ms) in
+            [(&SITE_LIMITS, 501, 0), (&SITE_LIMITS, 1501, 4000), (&ADMINISTRATOR_LIMITS, 1501, 0)]
+        {
+            let (budget, start) = (KeyBudget::new(limits), Instant::now());
+            futures::future::join_all((0..request_count).map(|_| budget.pace_request())).await;
+            assert_eq!(start.elapsed().as_millis(), expected_ms, "{request_count} requests");
+        }
+    }
 }
