@@ -63,10 +63,13 @@ def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fle
         fleet.settings["seed"] = score
         fleet.run_command("runs", "start", "--rounds", 3, "--settings", json.dumps(fleet.settings), "--wait")
         rounds = fleet.run_command("runs", "show")["rounds"]
-        assert len(rounds) == 3
-        outcomes = {(record["candidate_score"], record["status"]) for record in rounds}
+        assert [record["round"] - rounds[0]["round"] for record in rounds] == [0, 1, 2]
+        outcomes = [(record["candidate_score"], record["status"]) for record in rounds]
         # A step below the model's grid leaves the policy, and so its score, unchanged.
-        assert outcomes | {(1000, "published")} == {(score, expected_status), (1000, "published")}
+        assert {*outcomes, (1000, "published")} == {(score, expected_status), (1000, "published")}
+        published_scores = [published_score for published_score, status in outcomes if status == "published"]
+        assert published_scores == sorted(published_scores, reverse=True)
+        assert fleet.run_command("runs", "list")[0]["published_count"] == len(published_scores)
 
 
 def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):

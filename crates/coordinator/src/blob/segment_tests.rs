@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, stream};
+use pessimist_ledger::{decode_value, encode_value};
 use pessimist_protocol::patch::create_patch;
 use pessimist_types::Hash;
 use tempfile::TempDir;
@@ -187,6 +188,22 @@ async fn batch_with_a_damaged_copy_is_not_stored() {
     assert_eq!(fixture.list_readable_uploads(3).await, [0; 0]);
     assert_eq!(fixture.store.receive_copies(copies.into()).await.unwrap(), [0; 0]);
     assert_eq!(fixture.list_readable_uploads(3).await, [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn encoded_batch_with_any_flipped_byte_or_truncation_is_not_stored() {
+    let fixture = Fixture::new();
+    let copies = [0, 1, 2].map(create_upload).map(|(key, content)| UploadCopy { key, base: None, content });
+    let batch = encode_value(&copies.to_vec());
+    for index in 0..batch.len() {
+        let mut flipped = batch.clone();
+        flipped[index] ^= 0x80;
+        for copies in [&flipped[..], &batch[..index]].into_iter().flat_map(decode_value) {
+            assert!(fixture.store.receive_copies(copies).await.is_err(), "byte {index}");
+        }
+    }
+    assert_eq!(fixture.list_readable_uploads(3).await, [0; 0]);
+    assert_eq!(fixture.store.receive_copies(decode_value(&batch).unwrap()).await.unwrap(), [0; 0]);
 }
 
 #[tokio::test]
