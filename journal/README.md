@@ -426,6 +426,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [replaced-state-of-other-cluster-accepted](bugs/fixed/cluster/bug-replaced-state-of-other-cluster-accepted.md): A recovery accepted another cluster's replaced state
 - [replica-addresses-override-stored](bugs/fixed/cluster/bug-replica-addresses-override-stored.md): `replica_addresses` overwrites the announced addresses
 - [replica-scores-beside-idle-worker](bugs/fixed/cluster/bug-replica-scores-beside-idle-worker.md): A replica scored uploads beside an idle worker
+- [restart-skips-last-holder-guard](bugs/fixed/cluster/bug-restart-skips-last-holder-guard.md): After a restart, `nodes remove` accepted the last holders of an upload
 - [restore-after-rotation-ignores-later-sites](bugs/fixed/cluster/bug-restore-after-rotation-ignores-later-sites.md): After a rotation, a restore did not wait for sites that enrolled after the backup
 - [restore-ignores-later-sites](bugs/fixed/cluster/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked
 - [restore-ignores-re-enrolled-site](bugs/fixed/cluster/bug-restore-ignores-re-enrolled-site.md): A restore did not wait for a site that had enrolled again (restore-ignores-re-enrolled-site)

@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures::future::Either;
 use futures::{StreamExt, stream};
 use pessimist_ledger::{
-    Blob, BlobKind, Command, Node, NodeId, Queries, ReadStore, StoreResult, TaskQueries, count_required_copies,
+    Blob, BlobKind, Command, Node, NodeId, NodeRole, Queries, ReadStore, StoreResult, TaskQueries,
+    count_required_copies,
 };
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
@@ -88,15 +89,15 @@ impl Coordinator {
     /// Gives each of `receipts` f+1 verified copies on the voters and shards among `nodes`, and records the holders.
     pub(super) async fn repair_uploads(&self, receipts: Vec<Receipt>, nodes: &[Node]) -> Result<()> {
         let holders: Vec<_> = nodes.iter().filter(|node| self.peers.can_hold_uploads(node)).cloned().collect();
-        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &holders));
+        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &holders, nodes));
         repairs.buffer_unordered(REPAIR_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    async fn repair_upload(&self, receipt: Receipt, nodes: &[Node]) -> Result<()> {
+    async fn repair_upload(&self, receipt: Receipt, candidates: &[Node], nodes: &[Node]) -> Result<()> {
         let key = BlobKey::for_upload(self.task, receipt.round, receipt.hash);
         let Some(blob) = self.read_ledger(|ledger| ledger.get_blob(key.hash))? else { return Ok(()) };
         let required_count = count_required_copies(nodes);
-        let peers = self.peers.select_holder_candidates(nodes, key.hash, &blob.holders, required_count);
+        let peers = self.peers.select_holder_candidates(candidates, key.hash, &blob.holders, required_count);
         let attempts = peers.iter().map(|peer| {
             (peer.health.clone(), move || async move {
                 let own_copy = async { self.replicator.ensure_own_copy(key).await.and_then(|()| self.get_node_id()) };
@@ -134,8 +135,11 @@ impl Coordinator {
     /// Tells whether the membership `nodes` lacks a node that may hold the upload `blob`, or needs more copies of it.
     fn weakens_copies(&self, blob: &Blob, nodes: &[Node]) -> Result<bool> {
         self.read_ledger(|ledger| {
-            let is_leaving =
-                |holder: &Node| self.peers.can_hold_uploads(holder) && nodes.iter().all(|node| node.id != holder.id);
+            // Only a ping tells a shard from another worker, and a restarted node has none from a dead one.
+            let is_leaving = |holder: &Node| {
+                matches!(holder.role, NodeRole::Voter | NodeRole::Worker)
+                    && nodes.iter().all(|node| node.id != holder.id)
+            };
             Ok(ledger.list_possible_holders(blob)?.iter().any(is_leaving)
                 || count_required_copies(nodes) > count_required_copies(&ledger.list_nodes()?))
         })

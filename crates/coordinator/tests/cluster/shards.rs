@@ -107,7 +107,10 @@ async fn upload_gets_all_its_copies_elsewhere_once_the_removal_of_its_shard_has_
     })
     .await;
     cluster.stop_node(1);
-    // The removal cannot finish while the only copy is unreachable.
+    // The removal cannot finish while the only copy is unreachable, even if the replica has no ping of the shard.
+    cluster.stop_node(0);
+    cluster.start_node(0);
+    cluster.wait_until_ready(0).await;
     let path = format!("/v1/nodes/{}", cluster.configs[1].name);
     cluster.call_node(&cluster.administrator, 0, "DELETE", &path, Bytes::new()).await.unwrap_err();
     cluster.start_node(1);
