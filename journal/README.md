@@ -183,6 +183,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [gradient-ratio-gives-private-price](bugs/open/bug-gradient-ratio-gives-private-price.md): The ratio of two gradients gives a private price
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
+- [leader-cannot-replicate-behind-proxy](bugs/open/bug-leader-cannot-replicate-behind-proxy.md): A leader whose large Raft messages are lost behind a proxy keeps leading
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
 - [noise-hides-lasting-cost](bugs/open/bug-noise-hides-lasting-cost.md): Noise hides a cost that builds up over days (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)

@@ -1,4 +1,4 @@
-//! Links between the replicas' API ports that pass pings, but pass blobs slowly or not at all.
+//! Links between the replicas that pass pings, but pass blobs or entries slowly or not at all.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -45,23 +45,27 @@ async fn forward_connection(mut client: TcpStream, address: SocketAddr, get_faul
     }
 }
 
+/// Listens on `address`, and moves it.
+fn insert_proxy(address: &mut SocketAddr, fault: LinkFault, is_faulty: Arc<AtomicBool>) {
+    let listener = std::net::TcpListener::bind(*address).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    address.set_port(address.port() + LISTEN_PORT_OFFSET);
+    let (listener, address) = (TcpListener::from_std(listener).unwrap(), *address);
+    tokio::spawn(async move {
+        loop {
+            let (client, is_faulty) = (listener.accept().await.unwrap().0, is_faulty.clone());
+            let get_fault = move || is_faulty.load(Ordering::Relaxed).then_some(fault);
+            tokio::spawn(forward_connection(client, address, get_fault));
+        }
+    });
+}
+
 /// Starts three replicas behind proxies, applies `fault` to the followers' proxies, and returns the leader's index.
 async fn start_with_faulty_links(fault: LinkFault) -> (Cluster, usize) {
     let switches: [Arc<AtomicBool>; 3] = Default::default();
     let cluster = Cluster::start_with(3, 0, 3, |config| {
-        let listener = std::net::TcpListener::bind(config.api_listen_address).unwrap();
-        listener.set_nonblocking(true).unwrap();
-        let listener = TcpListener::from_std(listener).unwrap();
-        config.api_listen_address.set_port(config.api_listen_address.port() + LISTEN_PORT_OFFSET);
         let index = config.nodes.iter().position(|node| node.name == config.name).unwrap();
-        let (address, is_faulty) = (config.api_listen_address, switches[index].clone());
-        tokio::spawn(async move {
-            loop {
-                let (client, is_faulty) = (listener.accept().await.unwrap().0, is_faulty.clone());
-                let get_fault = move || is_faulty.load(Ordering::Relaxed).then_some(fault);
-                tokio::spawn(forward_connection(client, address, get_fault));
-            }
-        });
+        insert_proxy(&mut config.api_listen_address, fault, switches[index].clone());
     })
     .await;
     let leader = cluster.find_leader().await;
@@ -92,4 +96,28 @@ async fn upload_is_acknowledged_although_its_copy_takes_over_a_minute() {
     let path = format!("/v1/sites/{site}/uploads/1?hash={hash}&size_bytes={}", bytes.len());
     let reply = cluster.call_available_node(&cluster.sites[0], node_index, "PUT", &path, bytes.into()).await;
     assert_eq!(serde_json::from_slice::<Upload>(&reply.unwrap()).unwrap().status, UploadStatus::Pending);
+}
+
+/// journal/bugs/open/bug-leader-cannot-replicate-behind-proxy.md
+#[tokio::test]
+#[should_panic(expected = "every node is ready, although nothing commits")]
+async fn leader_that_cannot_replicate_an_entry_is_not_ready() {
+    let is_faulty = Arc::<AtomicBool>::default();
+    let cluster = Cluster::start_with(3, 0, 1, |config| {
+        insert_proxy(&mut config.raft_listen_address, LinkFault::Disconnect, is_faulty.clone());
+    })
+    .await;
+    is_faulty.store(true, Ordering::Relaxed);
+    let sites = (1..20_000).map(get_site_id).collect();
+    tokio::time::timeout(Duration::from_secs(20), cluster.administrator.register_sites(sites)).await.ok();
+    // An election makes the nodes unready for a moment.
+    for _ in 0..20 {
+        let get_health = |index| cluster.administrator.get_node_health(cluster.get_address(index));
+        let reports = futures::future::join_all((0..3).map(get_health)).await;
+        assert!(
+            reports.iter().flatten().any(|health| !health.is_ready),
+            "every node is ready, although nothing commits"
+        );
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
