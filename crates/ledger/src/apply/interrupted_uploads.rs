@@ -2,12 +2,12 @@
 //! their sites report what they were told, or until the restore ends. Afterwards the sites return their later
 //! uploads.
 
-use pessimist_types::{Receipt, RejectionReason, Upload, UploadStatus};
+use pessimist_types::{Receipt, RejectionReason, SiteId, Upload, UploadStatus};
 
 use super::uploads::Resolution;
 use super::{Ledger, Outcome};
 use crate::tables::{DEFERRED, INTERRUPTED, SEALED, SITES, UPLOADS, WAITING, get_blob_table};
-use crate::{BlobKind, HistoryQueries, MAX_STALENESS, Queries, RecoveryQueries, Rejection};
+use crate::{BlobKind, HistoryQueries, MAX_STALENESS, Queries, RecoveryQueries, Rejection, Run};
 
 impl Ledger<'_> {
     pub(super) fn interrupt_pending_uploads(&mut self) -> Outcome<()> {
@@ -45,9 +45,21 @@ impl Ledger<'_> {
         })
     }
 
+    pub(super) fn adopt_lost_uploads(&mut self, site: &SiteId, mut uploads: Vec<Upload>) -> Outcome<()> {
+        // An earlier recovery can have skipped a million numbers, none of which is a round.
+        let runs = self.store.list_runs(None, usize::MAX)?;
+        let has_round = |run: &Run, round| {
+            (run.first_round..=run.first_round + u64::from(run.count_closed_rounds())).contains(&round)
+        };
+        uploads.retain(|Upload { receipt, .. }| {
+            receipt.site == *site && runs.iter().any(|run| has_round(run, receipt.round))
+        });
+        uploads.into_iter().try_for_each(|upload| self.adopt_lost_upload(upload))
+    }
+
     /// Records an upload that the lost history has acknowledged. Only its site vouches for it, so it must fit the
     /// recovered versions, and changes no other site's records.
-    pub(super) fn adopt_lost_upload(&mut self, upload: Upload) -> Outcome<()> {
+    fn adopt_lost_upload(&mut self, upload: Upload) -> Outcome<()> {
         let receipt = upload.receipt.clone();
         let Some(mut site) = self.store.get_site(&receipt.site)? else { return Ok(()) };
         // A late upload can have made `last_upload_round` go back.

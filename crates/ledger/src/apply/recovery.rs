@@ -105,10 +105,9 @@ impl Ledger<'_> {
             RecoveryCommand::ConfirmOutageWitnesses { decision_indexes } => {
                 self.confirm_outage_witnesses(decision_indexes)
             }
-            RecoveryCommand::ReturnUploads { site, uploads } => self.run_in_site_task(&site, |ledger| {
-                let mut own_uploads = uploads.into_iter().filter(|upload| upload.receipt.site == site);
-                own_uploads.try_for_each(|upload| ledger.adopt_lost_upload(upload))
-            }),
+            RecoveryCommand::ReturnUploads { site, uploads } => {
+                self.run_in_site_task(&site, |ledger| ledger.adopt_lost_uploads(&site, uploads))
+            }
             RecoveryCommand::AnnounceExperiment => self.announce_experiment(),
             RecoveryCommand::EndArchiveOutage => self.end_archive_outage(),
             RecoveryCommand::SetUndecidedModels { mut hashes } => {

@@ -48,3 +48,17 @@ fn site_returns_its_own_uploads_once_and_only_those_that_fit_the_recovered_versi
     return_uploads(&mut ledger, &[Upload { status: UploadStatus::Pending, version: None, ..last.clone() }]);
     assert_eq!(ledger.get_outcome(0, last.receipt.round), Some(Err(RejectionReason::BytesLost)));
 }
+
+#[test]
+fn site_returns_no_upload_for_a_number_that_an_earlier_recovery_has_skipped() {
+    let backup = create_backup();
+    let mut skipped = backup.start_recovery(1);
+    skipped.finish_recovery(true);
+    skipped.complete_fleet_run(&[103.0]);
+    let mut ledger = backup.recover_with(2, &poll_sites(&skipped, 0..3));
+    let last = list_uploads(&skipped).remove(0);
+    let (receipt, reason) = (Receipt { round: 500, ..last.receipt.clone() }, Some(RejectionReason::Stale));
+    let rejected = Upload { receipt, status: UploadStatus::Rejected, version: None, reason, ..last.clone() };
+    return_uploads(&mut ledger, &[last.clone(), rejected]);
+    assert_eq!((ledger.store.get_upload(&get_site_id(0), 500).unwrap(), list_uploads(&ledger).remove(0)), (None, last));
+}
