@@ -120,6 +120,8 @@ def test_https_receiver_needs_a_certificate_that_the_node_trusts(deployment, rec
         subprocess.run(command.split(), cwd=deployment.root, check=True, capture_output=True)
     receiver.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     receiver.tls_context.load_cert_chain(deployment.root / "receiver.pem", deployment.root / "receiver.key")
+    # The cluster's own connections lack this curve.
+    receiver.tls_context.set_ecdh_curve("secp384r1")
     deployment.start_cluster(names="a")
     deployment.run_command("webhook", "set", receiver.url.replace("http:", "https:"))
     wait_for_failure(deployment, "UnknownIssuer")

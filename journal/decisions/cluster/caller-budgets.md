@@ -27,5 +27,13 @@ Only the chosen ones were built.
 
 It had no limit at first. A request beyond the rate waits, since a refusal costs about as much as a reply, and the key's 64 requests bound those that wait.
 
-The fault `flood_from_one_site` times three publications before and during each kind of flood. The slowest kind took 1.7 to 2.5 times as long without the limit (four runs), and 1.05 to 3.2 with it (six runs).
-These are development builds with three replicas and 20 sites, on 32 cores with a load of 70 to 100, which changed within a run, so these figures show no gain.
+Each cell is a round's time during a flood of `flood_from_one_site`, over its mean just before and after, in three repetitions. These are development builds with three replicas and 20 sites, which ran at once on a busy machine.
+
+| Requests | Without the limit | With it |
+|---|---|---|
+| Oversized | 0.71 to 1.28 | 0.96 to 1.05 |
+| Unfinished | 1.05 to 1.37 | 1.04 to 1.13 |
+| Unread | 1.95 to 2.68 | 1.33 to 1.74 |
+| Repeated | 1.18 to 1.57 | 1.32 to 1.35 |
+
+The fault's own timings, of three publications against one baseline at its start, were too noisy to show this: the slowest kind took 1.7 to 2.5 times as long without the limit (four runs), and 1.05 to 3.2 with it (six).

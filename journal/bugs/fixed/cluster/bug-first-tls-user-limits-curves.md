@@ -8,4 +8,4 @@
 
 **Fix.** The webhook installs the full provider, as the archive does.
 
-**Test.** None, and the symptom was not reproduced after the change.
+**Test.** The receiver of `test_https_receiver_needs_a_certificate_that_the_node_trusts` offers only P-384.
