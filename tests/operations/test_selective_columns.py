@@ -1,4 +1,4 @@
-"""Many selective observations, each with a cover that gives it a range, reveal no row."""
+"""No rank, copy or isolation of a selected row lets an upload reveal it."""
 
 import numpy as np
 from deployment import TASK, create_rows, write_log
@@ -9,7 +9,7 @@ OBSERVATION = '[[observations]]\nname = "derived_{}"\nmin = -10\nmax = 10\nexpre
 
 
 def fetch_tensors(deployment, expressions, running="1"):
-    write_log(deployment.root / "task/reference.csv", create_rows("reference", 600, 11_300))
+    write_log(deployment.root / "task/reference.csv", create_rows("reference", 12_000))
     deployment.start_cluster(names="a")
     deployment.prepare_site("north")
     write_log(deployment.root / "north/logs/log.csv", ROWS)
@@ -55,3 +55,16 @@ def test_means_do_not_give_the_bits_of_a_copied_row(deployment):
     means = fetch_tensors(deployment, [cover, *expressions])["observation_moments"].reshape(2, -1)[0]
     expected = [round(10 * row["inflow"] - 4000) >> position & 1 for row in rows for position in range(bit_count)]
     assert np.mean((means[2:] > means[1]) == expected) < 0.8
+
+
+def test_coverage_does_not_give_a_row_that_running_isolates(deployment):
+    levels = [row["level"] for row in ROWS]
+    index = next(
+        index
+        for index in range(100, len(ROWS) - 100)
+        if levels.count(levels[index]) == 1 and ROWS[index]["inflow"] > 520
+    )
+    selections = " + ".join(f"(abs(lag(level, {step_count}) - {levels[index]}) < 0.01)" for step_count in (1, 2))
+    running = f"(lag(inflow, 1) < 435) + {selections}"
+    tensors = fetch_tensors(deployment, ["lag(inflow, 1) / 100"], running)
+    assert 100 * tensors["coverage"].reshape(2, -1)[1, 1] < 470

@@ -6,7 +6,7 @@ use std::slice::SliceIndex;
 use pessimist_nn::TensorMap;
 use pessimist_task::disclosure::{SelectiveColumns, find_common_ranges};
 use pessimist_task::schema::Slot;
-use pessimist_task::{Coverage, Log, Task};
+use pessimist_task::{Log, Task};
 use pessimist_types::Hash;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -46,7 +46,7 @@ pub struct UploadNoise {
     observation_widths: Vec<f32>,
     action_widths: Vec<f32>,
     selective_columns: SelectiveColumns,
-    /// The coverage of each selective observation, whose extremes may be one row's values.
+    /// The coverage of each observation whose extremes may be one row's values.
     coverages: Vec<(usize, [f32; 2])>,
 }
 
@@ -71,12 +71,7 @@ impl UploadNoise {
     /// `sample` holds the rows of `log` that the learner trains on.
     pub fn new(task: &Task, log: &Log, sample: &Log) -> Self {
         let selective_columns = SelectiveColumns::new(task);
-        let create_coverage = |(slot, [low, high]): (Slot, [f32; 2])| {
-            let Slot::Observation(index) = slot else { return None };
-            let variable = &task.observations[index];
-            Some((index, Coverage::round_bounds([low, high].map(|bound| bound.clamp(variable.min, variable.max)))))
-        };
-        let coverages = selective_columns.list_ranges(sample).into_iter().filter_map(create_coverage).collect();
+        let coverages = selective_columns.list_coverages(task, log, sample);
         let list_widths = |blocks: [&[f32]; 2], column_count| {
             let ranges = blocks.map(|values| find_common_ranges(values, column_count));
             let measure_width =

@@ -28,22 +28,26 @@ impl Coverage {
 
     /// Summarizes one site. `log` must have at least one row.
     pub fn from_log(log: &Log) -> Self {
+        let (low, high) =
+            Self::list_exact_bounds(log).into_iter().map(Self::round_bounds).map(<(f32, f32)>::from).unzip();
+        Self { format_version: FORMAT_VERSION, low, high }
+    }
+
+    /// Returns each observation's bounds before the rounding. Both are logged values.
+    pub(crate) fn list_exact_bounds(log: &Log) -> Vec<[f32; 2]> {
         // A multiplicative sequence, because a fixed stride can alias with the daily cycle.
         let select_row = |index: usize| index * 2_654_435_761 % log.count_rows();
         let rows: Vec<_> = (0..log.count_rows().min(SAMPLE_ROW_COUNT)).map(select_row).collect();
         let tail_count = (TAIL_SHARE * rows.len() as f64) as usize;
-        let find_bounds = |column: usize| -> (f32, f32) {
+        let find_bounds = |column: usize| {
             let mut values: Vec<_> = rows.iter().map(|&row| log.get_observation(row)[column]).collect();
-            let bounds = [tail_count, rows.len() - 1 - tail_count]
-                .map(|rank| *values.select_nth_unstable_by(rank, f32::total_cmp).1);
-            Self::round_bounds(bounds).into()
+            [tail_count, rows.len() - 1 - tail_count].map(|rank| *values.select_nth_unstable_by(rank, f32::total_cmp).1)
         };
-        let (low, high) = (0..log.observation_count).map(find_bounds).unzip();
-        Self { format_version: FORMAT_VERSION, low, high }
+        (0..log.observation_count).map(find_bounds).collect()
     }
 
     /// Rounds a lower and an upper bound outwards.
-    pub fn round_bounds([low, high]: [f32; 2]) -> [f32; 2] {
+    pub(crate) fn round_bounds([low, high]: [f32; 2]) -> [f32; 2] {
         let width = (high - low).max(ROUNDING_SHARE * high.abs()).max(1e-12);
         let grid = (ROUNDING_SHARE * width).log2().floor().exp2();
         [((low / grid).ceil() - 1.0) * grid, ((high / grid).floor() + 1.0) * grid]

@@ -5,7 +5,7 @@
 
 use crate::disclosure::{RANGE_ROW_COUNT, list_nonlinear_columns};
 use crate::schema::Slot;
-use crate::{Log, Task};
+use crate::{Coverage, Log, Segment, Task};
 
 /// A range counts if it is at most this many times as wide as the one that is a step of ranks further in.
 const MAX_WIDTH_RATIO: f32 = 4.0;
@@ -13,6 +13,8 @@ const MAX_WIDTH_RATIO: f32 = 4.0;
 const MAX_MARGIN_SHARE: f32 = 0.5;
 /// A step of ranks is at most this share of a log, so that an ordinary column of a short log keeps its range.
 const MAX_STEP_SHARE: f32 = 1.0 / 16.0;
+/// A task can drop the rows around a selected one, so the extremes of a shorter segment may be that row's values.
+const MIN_SEGMENT_ROW_COUNT: usize = 32;
 
 /// The observations and actions of a task that are nonlinear in logged values.
 pub struct SelectiveColumns {
@@ -46,6 +48,26 @@ fn find_secret_range(sorted_values: &[f32], step: usize, mut draw_uniform: impl 
     [low - draw_uniform() * max_margin, high + draw_uniform() * max_margin]
 }
 
+/// Returns the extremes of the long segments for each observation whose coverage in `sample` exceeds them.
+fn list_isolated_extremes(log: &Log, sample: &Log) -> Vec<(usize, [f32; 2])> {
+    let is_long = |segment: &&Segment| segment.get_rows().len() >= MIN_SEGMENT_ROW_COUNT;
+    if log.segments.iter().all(|segment| is_long(&segment)) {
+        return Vec::new();
+    }
+    let mut extremes = vec![[f32::INFINITY, f32::NEG_INFINITY]; log.observation_count];
+    for row in log.segments.iter().filter(is_long).flat_map(Segment::get_rows) {
+        for ([min, max], &value) in extremes.iter_mut().zip(log.get_observation(row)) {
+            (*min, *max) = (min.min(value), max.max(value));
+        }
+    }
+    let bounds = Coverage::list_exact_bounds(sample);
+    extremes
+        .into_iter()
+        .enumerate()
+        .filter(|&(index, [min, max])| bounds[index][0] < min || bounds[index][1] > max)
+        .collect()
+}
+
 impl SelectiveColumns {
     pub fn new(task: &Task) -> Self {
         let (slots, row_counts): (_, Vec<_>) = list_nonlinear_columns(task).into_iter().unzip();
@@ -58,9 +80,29 @@ impl SelectiveColumns {
         if self.slots.contains(&slot) { 2.0 * self.sensitivity } else { 1.0 }
     }
 
-    /// Returns for each column a range that many rows reach, with secret margins.
-    pub fn list_ranges(&self, log: &Log) -> Vec<(Slot, [f32; 2])> {
-        if self.slots.is_empty() || log.count_rows() == 0 {
+    /// Returns another coverage for each observation whose own in `sample` may be one row's values.
+    pub fn list_coverages(&self, task: &Task, log: &Log, sample: &Log) -> Vec<(usize, [f32; 2])> {
+        let mut entries = list_isolated_extremes(log, sample);
+        entries.retain(|&(index, _)| !self.slots.contains(&Slot::Observation(index)));
+        let selective_indexes =
+            (0..task.observations.len()).filter(|&index| self.slots.contains(&Slot::Observation(index)));
+        entries.extend(selective_indexes.map(|index| (index, [f32::INFINITY, f32::NEG_INFINITY])));
+        let slots = Vec::from_iter(entries.iter().map(|&(index, _)| Slot::Observation(index)));
+        let join_ranges = |((index, [min, max]), (_, [low, high])): ((usize, [f32; 2]), (Slot, [f32; 2]))| {
+            let variable = &task.observations[index];
+            (
+                index,
+                Coverage::round_bounds(
+                    [low.min(min), high.max(max)].map(|bound| bound.clamp(variable.min, variable.max)),
+                ),
+            )
+        };
+        entries.into_iter().zip(self.list_ranges(sample, &slots)).map(join_ranges).collect()
+    }
+
+    /// Returns for each of `slots` a range that many rows reach, with secret margins.
+    fn list_ranges(&self, log: &Log, slots: &[Slot]) -> Vec<(Slot, [f32; 2])> {
+        if slots.is_empty() || log.count_rows() == 0 {
             return Vec::new();
         }
         // Without the rewards, since an upload must not depend on the level of the costs.
@@ -81,14 +123,15 @@ impl SelectiveColumns {
             values.sort_unstable_by(f32::total_cmp);
             (slot, find_secret_range(&values, (step as usize).max(RANGE_ROW_COUNT), &mut draw_uniform))
         };
-        self.slots.iter().map(find_range).collect()
+        slots.iter().map(find_range).collect()
     }
 }
 
 /// Clamps each of the [`SelectiveColumns`] to three times its range, so that a column which singles out a few rows
 /// becomes constant. An ordinary column stays as it is.
 pub fn clip_selective_columns(task: &Task, log: &mut Log) {
-    for (slot, [low, high]) in SelectiveColumns::new(task).list_ranges(log) {
+    let columns = SelectiveColumns::new(task);
+    for (slot, [low, high]) in columns.list_ranges(log, &columns.slots) {
         let (_, column_count, column) = get_block(log, slot);
         let values = if matches!(slot, Slot::Action(_)) { &mut log.actions } else { &mut log.observations };
         let (min, max) = (low - (high - low), high + (high - low));

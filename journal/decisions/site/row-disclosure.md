@@ -62,6 +62,9 @@ The rank is drawn from one to two steps of 16 times the sensitivity, and moves i
 In a mixture, that first made the merge flag the upload as inconsistent, so the noisy values are scaled back.
 The templates have no such column, so their uploads are unchanged.
 
+`running` can also make a row the extreme of a *linear* column, by dropping all higher ones. A secret rank for every column would change each ordinary upload, and a test of the gap below the extreme
+fails once the task thins out the rows there. But such a row is left in a segment of two or three. So a bound stays as it is if a segment of 32 rows reaches it, and is otherwise replaced.
+
 ## Rules that refused ordinary tasks
 
 - *Clamping.* The rule on its size refused unit conversions, and its exemption left a mask. Now a derived value is not clamped, beyond the drift of a rolling sum.
