@@ -581,6 +581,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [changed-delimiter-blocks-corrections](bugs/fixed/site/bug-changed-delimiter-blocks-corrections.md): After a change of the delimiter, one correction stopped the site
 - [check-log-accepts-emptied-directory](bugs/fixed/site/bug-check-log-accepts-emptied-directory.md): `check-log` accepted a log that the agent refused
 - [clamping-residual-selects-a-row](bugs/fixed/site/bug-clamping-residual-selects-a-row.md): The difference from a clamped column could select a row
+- [clipping-bound-copies-a-row](bugs/fixed/site/bug-clipping-bound-copies-a-row.md): The clipping bound was one row's value
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
 - [column-type-change-rescales-stored-text](bugs/fixed/site/bug-column-type-change-rescales-stored-text.md): A column's new type changed the meaning of its stored text
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
@@ -733,6 +734,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rounding-polynomial-extracts-rows](bugs/fixed/site/bug-rounding-polynomial-extracts-rows.md): A polynomial that rounds made a site upload exact rows
 - [running-agent-loses-directory](bugs/fixed/site/bug-running-agent-loses-directory.md): A running agent drops its hold and history with its directory
 - [running-control-misses-withdrawal](bugs/fixed/site/bug-running-control-misses-withdrawal.md): A running `control` kept a withdrawn policy whose file could not be removed
+- [running-exposes-row-in-linear-range](bugs/fixed/site/bug-running-exposes-row-in-linear-range.md): `running` made one row the bound of a linear column's coverage
 - [savings-files-readable-by-all](bugs/fixed/site/bug-savings-files-readable-by-all.md): Savings reports and `sent-health.json` were readable for every local user
 - [server-time-zone-duplicates-rows](bugs/fixed/site/bug-server-time-zone-duplicates-rows.md): Another time zone at the server stored each row twice
 - [setpoint-in-force-ramps-past-limits](bugs/fixed/site/bug-setpoint-in-force-ramps-past-limits.md): `control` stayed active while the setpoint in force drifted past its limit
@@ -767,6 +769,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unreadable-opc-ua-unit-is-omitted](bugs/fixed/site/bug-unreadable-opc-ua-unit-is-omitted.md): An OPC UA unit with a bad status counted as no unit
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
 - [update-time-becomes-merge-key](bugs/fixed/site/bug-update-time-becomes-merge-key.md): The time of an update became the merge key
+- [update-time-pairs-other-rows](bugs/fixed/site/bug-update-time-pairs-other-rows.md): An update time could pair an expired row with a new one
 - [upgrade-forgets-pending-withdrawal](bugs/fixed/site/bug-upgrade-forgets-pending-withdrawal.md): An upgrade forgot a withdrawal that only memory held
 - [veto-ignored-under-changed-task](bugs/fixed/site/bug-veto-ignored-under-changed-task.md): No veto reached a plant while the runs trained another task
 - [veto-on-nearly-full-disk](bugs/fixed/site/bug-veto-on-nearly-full-disk.md): A veto did not apply on a nearly full disk

@@ -4,7 +4,7 @@
 //! others, on their own clock or at their own level. A label that lasts for several rows, or recurs irregularly in a
 //! regular log, is a state of one source, such as that of a burner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pessimist_stats::compute_quantile;
 
@@ -78,6 +78,12 @@ impl LabelColumn {
 
 pub(super) fn is_fraction(cell: &str) -> bool {
     cell.contains(['.', ',']) && cell.replace(',', ".").parse::<f64>().is_ok_and(|number| number.fract() != 0.0)
+}
+
+/// Returns true if the first `cells` of a column start with a fraction, and are too many different ones for labels.
+pub(super) fn is_measurement<'a>(cells: impl Iterator<Item = &'a str>) -> bool {
+    let mut cells = cells.take(WINDOW_ROW_COUNT).peekable();
+    cells.peek().is_some_and(|cell| is_fraction(cell)) && BTreeSet::from_iter(cells).len() > MAX_FRACTION_LABEL_COUNT
 }
 
 #[derive(Clone, Copy)]

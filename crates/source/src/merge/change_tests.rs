@@ -178,3 +178,13 @@ fn shortened_last_value_applies_once_a_second_response_confirms_it() {
         assert_eq!((&merge.text[..], merge.unconfirmed_line), (stored.as_bytes(), None));
     }
 }
+
+#[test]
+fn new_row_with_the_update_time_of_an_expired_one_does_not_replace_it() {
+    let format_row =
+        |step: usize, updated_step: usize| format!("{},{step}.5,{}\n", format_time(step), format_time(updated_step));
+    let stored_rows = String::from_iter((0..30).map(|step| format_row(step, step + 41)));
+    let new_rows = String::from_iter((40..70).map(|step| format_row(step, step + 1)));
+    let [stored, received] = [&stored_rows, &new_rows].map(|rows| format!("time,value,updated\n{rows}"));
+    assert_eq!(merge_texts(&stored, &received), stored + &new_rows);
+}

@@ -110,7 +110,8 @@ fn reduce_key(tables: &Tables, time_column: usize, labels: &[usize]) -> Vec<usiz
 
 /// `list_rows` returns the stored rows for 0, and the received ones for 1. Both have the `candidates`.
 ///
-/// Of several times, the key has the one under which most rows recur, and not that of an insertion or a correction.
+/// Of several times, the key has the one under which most rows recur unchanged, and then the earliest. That of an
+/// insertion or a correction is later, and may recur in another row.
 pub(super) fn select_key_columns<'a, I: ExactSizeIterator<Item = Cells<'a>>>(
     list_rows: impl Fn(usize) -> I,
     candidates: &[usize],
@@ -125,11 +126,29 @@ pub(super) fn select_key_columns<'a, I: ExactSizeIterator<Item = Cells<'a>>>(
         let tables = [0, 1].map(|side| list_rows(side).filter(is_sampled).collect());
         let columns = reduce_key(&tables, time_column, &labels);
         let has_reading = columns[1..].iter().any(|&column| has_mostly(&tables, column, is_fraction));
-        let hash_keys =
-            |side| list_rows(side).map(|row| hasher.hash_one(extract_key(&row, &columns))).collect::<HashSet<_>>();
-        let recurring_count = if time_columns.len() > 1 { hash_keys(0).intersection(&hash_keys(1)).count() } else { 0 };
+        let count_recurrences = |columns: &[usize]| {
+            let hash_keys =
+                |side| HashSet::<_>::from_iter(list_rows(side).map(|row| hasher.hash_one(extract_key(&row, columns))));
+            if time_columns.len() > 1 { hash_keys(0).intersection(&hash_keys(1)).count() } else { 0 }
+        };
+        let unchanged_count = count_recurrences(&[&[time_column], &labels[..]].concat());
+        // Only the text of a time that starts with its year has the order of the times.
+        let is_later = |row: &Cells| {
+            let time = trim_cell(row[time_column]);
+            time.iter().take(4).all(u8::is_ascii_digit)
+                && extract_key(row, &time_columns).into_iter().any(|other| other.len() == time.len() && other < time)
+        };
+        let is_mostly_later = 2 * tables[1].iter().filter(|row| is_later(row)).count() > tables[1].len();
         let is_unique = 10 * count_repeats(&tables, &columns) <= tables[0].len() + tables[1].len();
-        ((has_reading || !is_unique, Reverse(recurring_count)), columns)
+        (
+            (
+                has_reading || !is_unique,
+                Reverse(unchanged_count),
+                is_mostly_later,
+                Reverse(count_recurrences(&columns)),
+            ),
+            columns,
+        )
     };
     time_columns
         .iter()

@@ -19,7 +19,7 @@ use crate::read::lost_updates::DamagedRow;
 use crate::read::number::is_number;
 use crate::read::row_lengths::{RowLength, RowLengths};
 use crate::read::source::{BATCH_ROW_COUNT, Batch, FileLabel, SkipCause, Source, trim_cell};
-use crate::read::sources::is_fraction;
+use crate::read::sources::{is_fraction, is_measurement};
 use crate::read::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding};
 use crate::read::timestamp::{has_clock_time, resembles_timestamp};
 use crate::settings::Settings;
@@ -461,6 +461,12 @@ impl<'a> CsvSource<'a> {
         }
         batch.columns =
             builders.iter_mut().map(|(column, builder)| (*column, Arc::new(builder.finish()) as ArrayRef)).collect();
+        // Reading an unused measurement to the end would take a third longer.
+        let is_label =
+            |column: &usize| !batch.find_text(*column).is_some_and(|cells| is_measurement(cells.iter().flatten()));
+        if Arc::ptr_eq(&batch.layout, &self.layout) && !self.layout.label_columns.iter().all(is_label) {
+            Arc::make_mut(&mut self.layout).label_columns.retain(is_label);
+        }
         Ok(batch)
     }
 }
