@@ -582,6 +582,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [check-log-accepts-emptied-directory](bugs/fixed/site/bug-check-log-accepts-emptied-directory.md): `check-log` accepted a log that the agent refused
 - [clamping-residual-selects-a-row](bugs/fixed/site/bug-clamping-residual-selects-a-row.md): The difference from a clamped column could select a row
 - [clipping-bound-copies-a-row](bugs/fixed/site/bug-clipping-bound-copies-a-row.md): The clipping bound was one row's value
+- [clipping-to-the-median-gives-rows](bugs/fixed/site/bug-clipping-to-the-median-gives-rows.md): A column that was clipped to its median gave a chosen row
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
 - [column-type-change-rescales-stored-text](bugs/fixed/site/bug-column-type-change-rescales-stored-text.md): A column's new type changed the meaning of its stored text
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
@@ -653,6 +654,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [lost-site-directory](bugs/fixed/site/bug-lost-site-directory.md): A lost site directory dropped the hold, the consent and the trial
 - [lost-state-file-ends-hold](bugs/fixed/site/bug-lost-state-file-ends-hold.md): A lost `state.json` ended a hold
 - [lost-state-file-grants-clearance](bugs/fixed/site/bug-lost-state-file-grants-clearance.md): A lost `state.json` cleared a reversed meter
+- [mean-of-a-product-copies-a-row](bugs/fixed/site/bug-mean-of-a-product-copies-a-row.md): The mean of a product copied one row past the clipping
 - [merged-site-adopts-reversed-meter](bugs/fixed/site/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter
 - [moved-local-output-hangs](bugs/fixed/site/bug-moved-local-output-hangs.md): A moved output directory that needed its archive hung
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
@@ -694,6 +696,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [present-unit-relabels-stored-rows](bugs/fixed/site/bug-present-unit-relabels-stored-rows.md): A source that prints each tag's present unit relabelled the stored readings
 - [quality-column-silently-ignored](bugs/fixed/site/bug-quality-column-silently-ignored.md): A typed source's bad readings were imported if its quality column had another name
 - [query-bounds-before-midnight](bugs/fixed/site/bug-query-bounds-before-midnight.md): A query that builds a grid from `$1` found no rows
+- [rare-mode-of-a-product-is-erased](bugs/fixed/site/bug-rare-mode-of-a-product-is-erased.md): An ordinary product lost a mode of several hours
 - [read-error-deletes-held-policy](bugs/fixed/site/bug-read-error-deletes-held-policy.md): A read error on `state.json` deleted a held policy
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
 - [read-only-credentials-lose-listed-columns](bugs/fixed/site/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column
@@ -760,6 +763,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
 - [two-labels-lose-stored-rows](bugs/fixed/site/bug-two-labels-lose-stored-rows.md): Retention deleted stored rows of a table with a date, a time and a tag
 - [unanswered-write-recorded-as-active](bugs/fixed/site/bug-unanswered-write-recorded-as-active.md): An unanswered setpoint write was recorded as the policy's action
+- [unclamped-difference-breaks-expressions](bugs/fixed/site/bug-unclamped-difference-breaks-expressions.md): The square root of a difference of 0 dropped its rows
 - [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
 - [unit-conversion-needs-approval](bugs/fixed/site/bug-unit-conversion-needs-approval.md): The mean of a unit conversion needed approval
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy

@@ -3,11 +3,15 @@
 use std::ops::Range;
 
 use crate::align::AlignedRows;
+use crate::disclosure::{find_clipping_bounds, list_averaged_products};
 use crate::expression::{ClockPart, Expression, Term};
 use crate::report::convert_timestamp;
 use crate::schema::{Field, MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::Table;
+
+/// No site uploads from fewer rows, and they do not show a column's usual range.
+const MIN_CLIPPED_ROW_COUNT: usize = 256;
 
 /// Evaluates only `running` and what it reads.
 pub(crate) fn derive_running(rows: &mut AlignedRows, settings: &Settings) {
@@ -28,6 +32,31 @@ pub(crate) fn derive_running_in_chains(
 pub(crate) fn derive_rows(rows: &mut AlignedRows, settings: &Settings) {
     for chain in &rows.chains {
         derive_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent);
+    }
+    clip_averaged_products(rows, settings);
+}
+
+/// A product can be nonzero in one row, whose value its mean would hold in too many rows for any later clipping. The
+/// reward and the constraints keep their exact values.
+fn clip_averaged_products(AlignedRows { table, chains, is_absent, .. }: &mut AlignedRows, settings: &Settings) {
+    let (schema, indexes) = (&settings.schema, list_averaged_products(&settings.schema));
+    let is_trained = schema.mark_dependencies(|slot| matches!(slot, Slot::Observation(_) | Slot::Action(_)));
+    for (position, &index) in indexes.iter().enumerate().filter(|&(_, &index)| is_trained[index]) {
+        let slot = schema.fields[index].slot;
+        let rows = Vec::from_iter((0..table.count_rows()).filter(|&row| table.get_value(row, slot).is_finite()));
+        if rows.len() < MIN_CLIPPED_ROW_COUNT {
+            continue;
+        }
+        let [min, max] = find_clipping_bounds(rows.iter().map(|&row| table.get_value(row, slot) as f32).collect());
+        let is_outlier = |&row: &usize| !(min..=max).contains(&(table.get_value(row, slot) as f32));
+        let outliers = Vec::from_iter(rows.into_iter().filter(is_outlier));
+        for &row in &outliers {
+            table.set_value(row, slot, table.get_value(row, slot).max(min.into()).min(max.into()));
+        }
+        let is_selected = |index: usize| is_trained[index] && !indexes[..=position].contains(&index);
+        for chain in chains.iter().filter(|_| !outliers.is_empty()) {
+            derive_selected_fields(table, chain.rows.clone(), settings, is_absent, is_selected);
+        }
     }
 }
 

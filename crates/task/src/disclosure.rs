@@ -12,12 +12,12 @@ use crate::Task;
 use crate::expression::{ClockPart, Term};
 use crate::polynomial::Polynomial;
 use crate::schema::{Field, Schema, Slot};
-pub use crate::selective_columns::{SelectiveColumns, clip_selective_columns};
+pub use crate::selective_columns::{SelectiveColumns, clip_selective_columns, find_clipping_bounds};
 
 /// The most rows of a selective column that one logged row may determine.
 const MAX_AFFECTED_ROW_COUNT: usize = 8;
 /// The number of rows that must reach a value before it counts toward a column's range.
-pub(crate) const RANGE_ROW_COUNT: usize = 2 * MAX_AFFECTED_ROW_COUNT;
+const RANGE_ROW_COUNT: usize = 2 * MAX_AFFECTED_ROW_COUNT;
 
 /// The longest time around midnight whose rewards a site replaces, so that the reward can read the day at two offsets.
 const MAX_HIDDEN_SECONDS: f64 = 1800.0;
@@ -243,4 +243,16 @@ pub(crate) fn list_nonlinear_columns(task: &Task) -> Vec<(Slot, usize)> {
         .filter(|(_, column)| column.polynomial.is_nonlinear() && column.reads_log)
         .map(|(slot, column)| (slot, column.windows.len()))
         .collect()
+}
+
+/// Returns the index of each field that is nonlinear in logged values, and that a `mean` copies to many rows.
+pub fn list_averaged_products(schema: &Schema) -> Vec<usize> {
+    let find_index = |term: &Term| match *term {
+        Term::Mean { slot, step_count } if step_count > MAX_AFFECTED_ROW_COUNT => Some(schema.find_field_index(slot)),
+        _ => None,
+    };
+    let mut indexes = BTreeSet::from_iter(schema.fields.iter().flat_map(Field::get_terms).filter_map(find_index));
+    indexes.retain(|&index| schema.fields[index].expression.is_some());
+    let columns = if indexes.is_empty() { Vec::new() } else { list_dependencies(schema) };
+    indexes.into_iter().filter(|&index| columns[index].polynomial.is_nonlinear() && columns[index].reads_log).collect()
 }

@@ -7,7 +7,7 @@ use crate::{Constraint, RatioEstimate, SoftSensor, Task, Variable};
 
 /// The share of its range by which a value may exceed a bound, through rounding in a unit conversion or a text file.
 const RANGE_TOLERANCE: f64 = 1e-5;
-/// The most by which an input or an observation with an expression is clamped. It covers the drift of a rolling sum.
+/// The most by which an input or an observation that is derived from inputs is clamped. It covers the drift of a rolling sum.
 const MAX_DERIVED_CLAMPING: f64 = 1e-9;
 
 /// An empty cell. Another row with the same timestamp, or a held value, may still fill it.
@@ -68,7 +68,10 @@ impl Field {
     /// Returns the most by which a valid value is clamped. A derived value that is further out stays as it is, since its
     /// difference from the same expression without a bound would be nonzero in single rows.
     pub(crate) fn get_max_clamping(&self) -> f64 {
-        let is_exact = !self.get_terms().is_empty() && !matches!(self.slot, Slot::Action(_));
+        // An observation or an action has single precision, so an expression that reads one needs the whole tolerance.
+        let is_rounded = |term: &Term| matches!(term.get_slot(), Some(Slot::Observation(_) | Slot::Action(_)));
+        let terms = self.get_terms();
+        let is_exact = !terms.is_empty() && !terms.iter().any(is_rounded) && !matches!(self.slot, Slot::Action(_));
         self.get_range_tolerance().min(if is_exact { MAX_DERIVED_CLAMPING } else { f64::INFINITY })
     }
 

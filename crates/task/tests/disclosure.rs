@@ -171,3 +171,41 @@ fn no_rank_lets_one_row_decide_a_columns_range() {
         }
     }
 }
+
+fn clip_values(expressions: &[&str], values: &[f32]) -> Vec<f32> {
+    let format_entry =
+        |(index, text)| format!("{{ name = 'derived_{index}', min = -1e9, max = 1e9, expression = '{text}' }},");
+    let entries = String::from_iter(expressions.iter().enumerate().map(format_entry));
+    let text = format!(
+        "name = 'tank'\nstep_seconds = 300\ndiscount = 0.9
+        observations = [{{ name = 'level', min = 0, max = 1e4 }}, {entries}]
+        actions = [{{ name = 'inflow', min = 0, max = 1e3 }}]"
+    );
+    let task = Task::parse_toml(&text).unwrap();
+    let mut builder = LogBuilder::new(&task);
+    builder.start_segment("tank", 0);
+    for (row, &value) in values.iter().enumerate() {
+        builder.push_row(&[vec![row as f32], vec![value; expressions.len()]].concat(), &[1.0], 0.0, false);
+    }
+    let mut log = builder.build_log();
+    clip_selective_columns(&task, &mut log);
+    (0..values.len()).map(|row| log.get_observation(row)[1]).collect()
+}
+
+#[test]
+fn column_without_a_stable_range_does_not_become_its_median() {
+    for row_count in 280..300_i32 {
+        let get_value = |distance: i32| {
+            if distance == 0 { 0.5123 } else { distance.signum() as f32 * (0.25 * distance.abs() as f32).exp2() }
+        };
+        let values = Vec::from_iter((0..row_count).map(|row| get_value(row - (row_count - 1) / 2)));
+        let values = clip_values(&["exp(level) + lag(inflow, 1)"], &values);
+        assert!(values.iter().all(|value| *value == 0.0), "row_count is {row_count}");
+    }
+}
+
+#[test]
+fn mode_of_two_hours_stays_beside_any_number_of_products() {
+    let values = Vec::from_iter((0..4000).map(|row| if (1000..1024).contains(&row) { row as f32 } else { 0.0 }));
+    assert_eq!(clip_values(&["level * level"; 9], &values), values);
+}

@@ -58,7 +58,8 @@ These options were reasoned, and only the last was built.
 | **A secret rank, a test of stability, secret margins, and noise for the whole task** | Chosen |
 
 The *sensitivity* is the Euclidean norm of the numbers of copies in all selective observations and actions. Every product of logged values counts as selective here, since a factor can be 0 in nearly all rows of a site's log.
-The rank is drawn from one to two steps of 16 times the sensitivity, and moves inward while the range is over four times that of the next step. Their noise is multiplied by twice the sensitivity.
+The rank is drawn from one to two steps of 8 times the column's copies, and moves inward while the range is over four times that of the next step. A first version had steps of 16 times the sensitivity, which erased ordinary modes of 100 rows, and ended at the median, which a task could choose.
+Their noise is multiplied by twice the sensitivity.
 In a mixture, that first made the merge flag the upload as inconsistent, so the noisy values are scaled back.
 The templates have no such column, so their uploads are unchanged.
 
@@ -67,7 +68,7 @@ fails once the task thins out the rows there. But such a row is left in a segmen
 
 ## Rules that refused ordinary tasks
 
-- *Clamping.* The rule on its size refused unit conversions, and its exemption left a mask. Now a derived value is not clamped, beyond the drift of a rolling sum.
+- *Clamping.* The rule on its size refused unit conversions, and its exemption left a mask. Now a value that is derived from inputs is not clamped, beyond the drift of a rolling sum.
 - *The day at two offsets.* A seasonal price and the mask of a day's last row differ by an accepted reward, so no static rule separates them. Dropping the rows at midnight would cut every segment to a day.
   The site replaces their rewards instead, and the day is then equal at all offsets.
 
