@@ -247,3 +247,18 @@ def test_page_sums_the_sites_and_shows_names_as_text(binary, page, tmp_path):
     assert "2 months, from 2025-02 to 2025-03" in summary
     assert page.locator("#details-0 td[data-label=Month]").all_text_contents() == ["2025-02", "2025-03"]
     check_layout(page)
+
+
+def test_month_in_a_corrected_unit_is_reported_once(binary, tmp_path):
+    amounts = {"trial_days": 28, "saving": 1000, "lower": 700, "upper": 1400, "standard_error": 50, "baseline": 20000}
+    months = [{"month": f"2025-0{month}", "sample_count": 9} | amounts for month in (1, 2)]
+    quantities = [
+        {"name": "cost", "unit": "DKK", "months": months[1:]},
+        {"name": "cost", "unit": "EUR", "months": months},
+    ]
+    sites = [{"id": "a", "measured_savings": {"quantities": quantities}}]
+    (tmp_path / "summary.json").write_text(json.dumps({"sites": sites}))
+    command = [binary, "savings", "--summary=summary.json", "--from=2025-01-01", "--json"]
+    report = json.loads(subprocess.check_output(command, cwd=tmp_path))
+    actual = {entry["unit"]: [row["month"] for row in entry["months"]] for entry in report["quantities"]}
+    assert actual == {"DKK": ["2025-02"], "EUR": ["2025-01"]}

@@ -7,17 +7,17 @@ use pessimist_learn::{MIN_TRANSITION_COUNT, SiteLearner};
 use pessimist_site_policy::{GainModel, SiteModel};
 use pessimist_site_store::{SiteConfig, TrialLog};
 use pessimist_supervisor::{SupervisorState, TrialState, fit_site_model};
-use pessimist_task::{Columns, Log, Task};
+use pessimist_task::{Columns, Log, Metric, Signals, Task};
 use pessimist_types::{SavingsReport, ViolationRise};
 
 use crate::background::Problem;
 use crate::training_config::restrict_plant_config;
 
-type ImportKey = (String, Columns);
+type ImportKey = (String, Columns, Signals, Vec<Metric>, Option<String>);
 
-/// Tasks with equal keys read the same data from a log. The hash alone omits `[columns]`.
+/// Tasks with equal keys read the same data from a log, and measure the same savings. The hash omits the other parts.
 fn compute_import_key(task: &Task) -> ImportKey {
-    (task.compute_hash(), task.columns.clone())
+    (task.compute_hash(), task.columns.clone(), task.signals.clone(), task.metrics.clone(), task.reward_unit.clone())
 }
 
 /// What is kept of a log after it is dropped.
@@ -94,4 +94,28 @@ pub(crate) fn check_advice_states(config: &SiteConfig) -> anyhow::Result<()> {
     let policy_path = config.get_policy_path();
     TrialState::load_file(&policy_path)?;
     SupervisorState::load_file(&policy_path).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_metric_unit_or_contract_needs_another_analysis() {
+        let compute_key = |line: &str| {
+            let text = "name = 'tank'
+                step_seconds = 300
+                discount = 0.9
+                observations = [{ name = 'level', min = 0, max = 100 }]
+                actions = [{ name = 'inflow', min = 0, max = 100 }]";
+            compute_import_key(&Task::parse_toml(&format!("{text}\n{line}")).unwrap())
+        };
+        for line in [
+            "metrics = [{ name = 'water', unit = 'm3', expression = 'inflow' }]",
+            "reward_unit = 'DKK'",
+            "signals.columns.level.rests_at = [0]",
+        ] {
+            assert!(compute_key(line) != compute_key(""), "{line}");
+        }
+    }
 }

@@ -80,17 +80,21 @@ fn format_month(day: Date) -> String {
 impl PeriodReport {
     /// Sums the totals of the months from `first_day` to `last_day`. `sites` has every site that could have shared some.
     ///
-    /// Amounts in different units are never added, so a quantity whose unit has changed appears twice.
+    /// Amounts in different units are never added, so a quantity whose unit has changed appears twice. A month that a
+    /// site has in both counts only in the first, which is the one that it sent last.
     pub fn from_sites(
         sites: &BTreeMap<String, Vec<QuantityTotals>>,
         [first_day, last_day]: [Option<Date>; 2],
     ) -> anyhow::Result<Self> {
         let months = format_month(first_day.unwrap_or(Date::ZERO))..=format_month(last_day.unwrap_or(Date::MAX));
         let (mut entries, mut invalid_sites) = (Vec::new(), BTreeSet::new());
+        let mut counted_months = BTreeSet::new();
         for (site, QuantityTotals { name, unit, months: totals }) in
             sites.iter().flat_map(|(site, quantities)| quantities.iter().map(move |quantity| (site.as_str(), quantity)))
         {
-            let totals = totals.iter().filter(|total| months.contains(&total.month));
+            let totals = totals
+                .iter()
+                .filter(|total| months.contains(&total.month) && counted_months.insert((site, name, &total.month)));
             let (totals, invalid): (Vec<_>, Vec<_>) = totals.partition(|total| SavingsSum::accepts_total(total));
             invalid_sites.extend(invalid.first().map(|_| site.to_string()));
             entries.extend(totals.into_iter().map(|total| ((name != Metric::COST_NAME, name, unit), (site, total))));
