@@ -16,6 +16,7 @@ mod margins;
 mod meters;
 mod monitoring;
 mod periods;
+mod resting_sensors;
 mod shadow_visits;
 mod standalone;
 mod supervisor;
