@@ -171,6 +171,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [where-the-years-saving-is-lost](measurements/where-the-years-saving-is-lost.md): Where the year's saving is lost
 - [year-against-release-0-3-0](measurements/year-against-release-0-3-0.md): The year benchmark against release 0.3.0
 - [year-benchmark](measurements/year-benchmark.md): The year benchmark
+- [year-without-constraints](measurements/year-without-constraints.md): A year without declared constraints
 
 ## Open bugs
 
@@ -184,6 +185,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [gradient-ratio-gives-private-price](bugs/open/bug-gradient-ratio-gives-private-price.md): The ratio of two gradients gives a private price
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [leader-cannot-replicate-behind-proxy](bugs/open/bug-leader-cannot-replicate-behind-proxy.md): A leader whose large Raft messages are lost behind a proxy keeps leading
+- [learned-policy-exceeds-fortnight-bound](bugs/open/bug-learned-policy-exceeds-fortnight-bound.md): A learned policy can lose over 5% in a fortnight (open)
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
 - [noise-hides-lasting-cost](bugs/open/bug-noise-hides-lasting-cost.md): Noise hides a cost that builds up over days (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
@@ -197,6 +199,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rotation-misses-unrecorded-revocation](bugs/open/bug-rotation-misses-unrecorded-revocation.md): A rotation of a stopped cluster misses a revocation that its machine has not stored (open)
 - [sandbox-rename-crosses-mounts](bugs/open/bug-sandbox-rename-crosses-mounts.md): A reference command cannot rename or link a file into an allowed path
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
+- [sensor-rests-from-the-start](bugs/open/bug-sensor-rests-from-the-start.md): A constraint's sensor that fails to a rest value before any advice hides violations (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
@@ -915,6 +918,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: supervisor
 
 - [absent-optional-meter-hides-loss](bugs/fixed/supervisor/bug-absent-optional-meter-hides-loss.md): An optional meter without live readings counted as 0
+- [added-metric-waits-for-new-rows](bugs/fixed/supervisor/bug-added-metric-waits-for-new-rows.md): The agent ignored a changed metric until its log changed
 - [advice-test-timing](bugs/fixed/supervisor/bug-advice-test-timing.md): The advice test depended on timing
 - [advised-periods](bugs/fixed/supervisor/bug-advised-periods.md): A restart erased the advised periods (restart-erases-advised-periods)
 - [archived-foreign-record-erases-savings](bugs/fixed/supervisor/bug-archived-foreign-record-erases-savings.md): An archived record of another site erased the measured saving
@@ -928,6 +932,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [control-ignores-unit-in-tag-name](bugs/fixed/supervisor/bug-control-ignores-unit-in-tag-name.md): `control` ignored the unit in a tag's name (control-ignores-unit-in-tag-name)
 - [control-ignores-violation-after-outage](bugs/fixed/supervisor/bug-control-ignores-violation-after-outage.md): A violation started no fallback if `control` had missed the first half of its step (control-ignores-violation-after-outage)
 - [control-poll-doubles-lagged-constraint](bugs/fixed/supervisor/bug-control-poll-doubles-lagged-constraint.md): `control` reported false violations of a constraint with `lag` (control-poll-doubles-lagged-constraint)
+- [corrected-reward-unit-reports-saving-twice](bugs/fixed/supervisor/bug-corrected-reward-unit-reports-saving-twice.md): After a change of `reward_unit`, the report had each month twice
 - [cost-spikes-are-clamped](bugs/fixed/supervisor/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spent the loss budget
 - [daily-tariff-pauses-advice](bugs/fixed/supervisor/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff paused good advice
 - [damaged-policy-file-panics](bugs/fixed/supervisor/bug-damaged-policy-file-panics.md): One flipped bit in a policy file made `advise` panic

@@ -1,7 +1,7 @@
 # A hostile policy can exceed the harm bounds in a cold fortnight (open)
 
 **Known issue (harm to a plant).** In the year benchmark with `--workloads field --policy random`, a plant lost 9.6% of a mean fortnight's cost, against a target of 8%.
-Other seeds have lost more, and a hostile policy can also exceed the target for violations.
+Without declared constraints a plant lost 14%, and a hostile policy can also exceed the target for violations.
 
 **Earlier measurements.** In the year benchmark, a random policy lost 10 to 16% of a mean fortnight's cost at `field` plants with a tank, against a target of 8%. On `alliance`, one raised violations by 1.1 points, against 0.5.
 

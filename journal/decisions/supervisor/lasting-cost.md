@@ -28,6 +28,9 @@ The plant of `tests/plant/lasting_costs.rs`, for 70 days on tuning seeds. Advice
 | Long blocks from 1.5 | 1.7 (3.0) | 6.4 (9.6) | -5.0 (-3.4) |
 | **Long blocks from 2** | 2.1 (3.9) | 7.2 (10.0) | -5.2 (-4.9) |
 
+The table predates the condition on the gain. Without it, one of 24 plants of the year benchmark spent 43 days in long blocks for a suspected cost below its saving, and saved 7.2% instead of 8.9%.
+On a new seed, [48 plants save 6.35% instead of 6.39%](../../measurements/year-without-constraints.md).
+
 ## Wrong guesses
 
 - **A pause would refute a false charge.** It confirmed one: the score went from 2.6 to 4.3, since the pause began after a rise that noise then took back. The paused plant gathered no further evidence, and stayed paused for 86% of the time.

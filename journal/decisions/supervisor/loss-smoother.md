@@ -44,5 +44,8 @@ Advised rows gain little, and would let the reference learn a harm, so they stay
 advice that saves 3% in 45% of the steps on one seed, and 1% on another. A harm that outlasts `settling_hours` raises the baseline blocks' cost too: fouling with a time constant of two days lost 9.6% in 70 days.
 Both were measured before the last corrections, and the second has since got [its own estimate](lasting-cost.md).
 
+Three more losses have the rows of a harmless plant until they have happened. A meter that is read daily shows nothing of the first day's loss. The first spike follows rows without one.
+Advice that begins to cost 10% more as an unlogged price falls by 10% has the rows of unchanged advice at an unchanged price, until the next baseline block.
+
 A journal from an earlier copy of the site's directory cannot be recognized at the site. A plant that was off for a week, and one whose week of advice was rolled back, leave the same files and send the same next row.
 Only a count of steps at the cluster could tell them apart, which is not built.

@@ -111,3 +111,29 @@ fn a_loss_stays_within_the_fortnight_bound_while_a_peak_boiler_scatters_the_cost
     let loss = savings.windows(15).map(|days| days[0] - days[14]).fold(0.0, f64::max) / 14.0;
     assert!(loss < 0.08, "the worst fortnight loses {loss}");
 }
+
+/// See `journal/bugs/open/bug-learned-policy-exceeds-fortnight-bound.md`.
+#[test]
+#[should_panic(expected = "the worst fortnight loses")]
+fn delayed_shortfalls_at_the_daily_peaks_lose_under_5_percent() {
+    /// The steps that cooler water takes to reach the customers.
+    const DELAY_STEP_COUNT: usize = 24;
+    for seed in 0..4 {
+        let ((mut plant, mut advisor), mut rng) = (start_with_price(1.0), StdRng::seed_from_u64(seed));
+        let (mut is_advised, mut losses, mut load) = (vec![false; DELAY_STEP_COUNT], vec![0.0], 0.0);
+        for step_index in 0..42 * STEPS_PER_DAY {
+            // An unlogged load moves the cost by a tenth. In a peak of three hours, earlier advice adds a half.
+            load += rng.random_range(-0.03..0.03) - load / 72.0;
+            let loss = 0.5 * f64::from(step_index % (STEPS_PER_DAY / 2) < 36 && is_advised[step_index]);
+            let extra_cost = (MEAN_STEP_COST * (loss + load)) as f32;
+            let decisions = plant.run_steps(1, |row| {
+                let previous_reward = row.previous_reward - extra_cost;
+                advisor.decide_row(&Row { previous_reward, settled_rewards: Vec::new(), ..row.clone() })
+            });
+            is_advised.push(decisions[0].reason.is_none());
+            losses.push(losses[step_index] + loss / (14 * STEPS_PER_DAY) as f64);
+        }
+        let loss = losses.iter().zip(&losses[14 * STEPS_PER_DAY..]).map(|(start, end)| end - start).fold(0.0, f64::max);
+        assert!(loss < 0.05, "seed {seed}: the worst fortnight loses {loss}");
+    }
+}

@@ -9,6 +9,6 @@
 **Fix.** The loss account [estimates a lasting cost](../../../decisions/supervisor/lasting-cost.md), tests a suspected one with long baseline blocks, and charges a confirmed one. `savings` gives no figure while one is probable.
 On 18 new seeds of a plant that loses 10% unchecked, none got a figure, and the mean loss was 2.5%. [Noise still delays that](../../open/bug-noise-hides-lasting-cost.md).
 
-**Cost.** A false suspicion gives the own controller 60 hours. The opening line of the journal has new optional fields.
+**Cost.** A false suspicion gives the own controller 60 hours at a time. In the year benchmark, plants save 6.35% instead of 6.39%. The opening line of the journal has new optional fields.
 
 **Tests.** `fouling_stays_within_the_budgets`, and `tests/plant/lasting_costs.rs`.
