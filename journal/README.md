@@ -224,6 +224,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
+- [audit-never-compares-shard](bugs/fixed/cluster/bug-audit-never-compares-shard.md): `audit` warned of each shard, and compared none
 - [audit-omits-other-nodes](bugs/fixed/cluster/bug-audit-omits-other-nodes.md): `audit` compared only the voters' ledgers
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
 - [backup-drops-forgotten-model](bugs/fixed/cluster/bug-backup-drops-forgotten-model.md): A backup's intact copy of a forgotten model could not be recovered
@@ -259,6 +260,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
 - [damaged-earlier-attachment-fails-recovery](bugs/fixed/cluster/bug-damaged-earlier-attachment-fails-recovery.md): Damage to a replaced attachment failed a recovery
 - [dashboard-hint-lifts-other-hold](bugs/fixed/cluster/bug-dashboard-hint-lifts-other-hold.md): The dashboard's advice ended another task's hold
+- [deferred-late-upload-stalls-round](bugs/fixed/cluster/bug-deferred-late-upload-stalls-round.md): The deferral of a late upload left its round without a quorum
 - [delayed-activation-undoes-run-task](bugs/fixed/cluster/bug-delayed-activation-undoes-run-task.md): A delayed activation undid `runs start --task FILE`
 - [delayed-invitation-moves-site](bugs/fixed/cluster/bug-delayed-invitation-moves-site.md): A delayed invitation undid a later one to another task
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
@@ -407,6 +409,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
 - [recovery-restores-removed-pilot](bugs/fixed/cluster/bug-recovery-restores-removed-pilot.md): A recovery from a backup made a former pilot one again
 - [recovery-returns-to-stolen-archive-key](bugs/fixed/cluster/bug-recovery-returns-to-stolen-archive-key.md): A recovery from a backup returned to a stolen archive key
+- [recovery-tags-untagged-site-as-pilot](bugs/fixed/cluster/bug-recovery-tags-untagged-site-as-pilot.md): A second recovery made an untagged site a pilot
 - [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
 - [recovery-undoes-acknowledged-site-status](bugs/fixed/cluster/bug-recovery-undoes-acknowledged-site-status.md): The end of a recovery undid an acknowledged revocation or resumption
 - [recovery-with-only-the-root](bugs/fixed/cluster/bug-recovery-with-only-the-root.md): `recover` with only `root` did not refuse a working cluster
@@ -454,6 +457,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [returned-task-forges-per-site](bugs/fixed/cluster/bug-returned-task-forges-per-site.md): One site's false task made a worse version replace the release
 - [revived-exclusion](bugs/fixed/cluster/bug-revived-exclusion.md): An old disk revived an exclusion that had ended
 - [revocation-blocks-recovery-of-small-task](bugs/fixed/cluster/bug-revocation-blocks-recovery-of-small-task.md): A revocation during a recovery blocked its end beside a small task
+- [revocation-blocks-recovery-of-two-site-task](bugs/fixed/cluster/bug-revocation-blocks-recovery-of-two-site-task.md): Revoking a site that had reported blocked the recovery's end
 - [revoked-certificate-opens-unlimited-connections](bugs/fixed/cluster/bug-revoked-certificate-opens-unlimited-connections.md): A revoked certificate opens unlimited connections
 - [revoked-operator-finishes-request](bugs/fixed/cluster/bug-revoked-operator-finishes-request.md): A revoked operator finished a request
 - [revoked-operator-keeps-tokens](bugs/fixed/cluster/bug-revoked-operator-keeps-tokens.md): A revoked operator's unused tokens still enrolled sites
@@ -498,6 +502,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
 - [site-can-grow-files-without-limit](bugs/fixed/cluster/bug-site-can-grow-files-without-limit.md): A site's holds, a command's output and a viewer's downloads had no bound
 - [site-link-removes-simulator-input](bugs/fixed/cluster/bug-site-link-removes-simulator-input.md): A site's link removed a simulator's input from the bundle
+- [site-with-lost-release-ignores-later-releases](bugs/fixed/cluster/bug-site-with-lost-release-ignores-later-releases.md): A late site with a lost release ignored the recovered cluster's releases
 - [site-with-skipped-copy-never-trains](bugs/fixed/cluster/bug-site-with-skipped-copy-never-trains.md): A site that had seen only the copy of a skip got older versions, and never trained again
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took

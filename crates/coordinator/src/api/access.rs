@@ -191,7 +191,8 @@ impl FromRequestParts<Arc<Coordinator>> for AdministratorCaller {
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         let roles: &[_] = if parts.method == Method::GET { &[Role::Operator, Role::Viewer] } else { &[Role::Operator] };
         let name = require_role(parts, roles)?.identity.name.clone();
-        if coordinator.config.shard {
+        // A shard has the whole ledger, but only its own sites' heartbeats.
+        if coordinator.config.shard && parts.uri.path() != "/v1/ledger-digest" {
             return Err(Error::new(ErrorCode::Unavailable, "a shard knows only its own sites; ask a replica"));
         }
         coordinator.wait_for_read_barrier().await?;

@@ -47,7 +47,8 @@ impl Driver {
         for chunk in receipts.chunks(MAX_COMMAND_UPLOAD_COUNT) {
             self.commit_command(Command::DeferUploads { uploads: list_upload_keys(chunk) }).await?;
         }
-        let Some(round) = receipts.iter().map(|receipt| receipt.round).max() else { return Ok(()) };
+        // A site does not train for the round that its pending upload targets.
+        let Some(round) = receipts.iter().map(|receipt| receipt.target_round).max() else { return Ok(()) };
         match self.plan_refusal(round, "an upload of its quorum is on an unreachable replica")? {
             Some(refusal) => self.commit_command(refusal).await,
             None => Ok(()),

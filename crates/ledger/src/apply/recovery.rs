@@ -262,6 +262,7 @@ impl Ledger<'_> {
                 ChainRank::Disk(position) => recovery.disk_position = disk_position.max(position),
             });
         }
+        unknown_records.iter().try_for_each(|(record, _)| self.reserve_release_numbers(record))?;
         unknown_records.into_iter().try_for_each(|(record, _)| self.abandon_record(record))?;
         if self.state.restore.is_some() {
             return Ok(());
@@ -275,6 +276,28 @@ impl Ledger<'_> {
             Ok(())
         })?;
         self.apply_abandoned_rows(now_ms)
+    }
+
+    /// A site installs only a higher number than it has, so after the recovery's end, the next release or withdrawal must
+    /// follow each one in a `record` that a late site returns.
+    fn reserve_release_numbers(&mut self, record: &DecisionRecord) -> Outcome<()> {
+        let has_rule = RECOVERY.get_record(self.store, &())?.is_some_and(|recovery| recovery.rule_revision >= 1);
+        if !has_rule || self.state.restore.is_some() || self.is_generation_replaced(record.generation)? {
+            return Ok(());
+        }
+        for (key, value) in record.rows.iter().filter(|(key, _)| RELEASES.has_key(key)) {
+            let task = TaskId::split_key(key).0;
+            if let Some(value) = value
+                && self.store.has_task(task)?
+            {
+                let number = decode_value::<Release>(value)?.release;
+                self.run_in_task(task, |ledger| {
+                    ledger.state.last_release = ledger.state.last_release.max(number);
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Undoes the records after the first `kept_count`, and applies `records` in their place.

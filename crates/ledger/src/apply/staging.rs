@@ -121,6 +121,12 @@ impl Ledger<'_> {
         let (Some(policy), true) = (self.store.get_staging_policy()?, self.store.are_pilots_recorded()?) else {
             return Ok(());
         };
+        // The recovery has lost the invitation of such a site, which returns without a tag.
+        for id in PILOTS.list_all(self.store)? {
+            if self.store.get_site(&id)?.is_none() {
+                PILOTS.delete_record(self.store, &id)?;
+            }
+        }
         for mut site in SITES.list_all(self.store)? {
             let is_changed = match PILOTS.get_record(self.store, &site.id)? {
                 Some(_) => site.tags.insert(policy.pilot_tag.clone()),

@@ -253,6 +253,8 @@ pub(crate) struct TaskProgress {
     prior_reported_count: usize,
     /// Those of them that this recovery has revoked.
     revoked_count: usize,
+    /// Those of the revoked ones that had reported, and so refuse an earlier cluster.
+    revoked_reported_count: usize,
 }
 
 /// What a recovery has learned so far.
@@ -534,6 +536,7 @@ pub(crate) fn compute_progress(
             task.prior_count += 1;
             task.prior_reported_count += usize::from(find_report(&prior).is_some());
             task.revoked_count += usize::from(!is_enrolled);
+            task.revoked_reported_count += usize::from(!is_enrolled && find_report(&prior).is_some());
         }
     }
     // The witnesses of an outage are among the archived sites, and a new key has witnessed nothing.
@@ -564,7 +567,9 @@ pub(crate) fn compute_progress(
         if is_registry_complete { 0 } else { (best_head.enrolled_count as usize).saturating_sub(known_count) };
     // A revoked site can still train for an earlier cluster, and each that the site registry lacks may belong to any task.
     let has_task_majority = |task: &TaskProgress| {
-        task.known_count == 0 || 2 * task.reported_count > task.known_count + task.revoked_count + unknown_count
+        task.known_count == 0
+            || 2 * (task.reported_count + task.revoked_reported_count)
+                > task.known_count + task.revoked_count + unknown_count
     };
     let has_majority = reported_count > 0 && tasks.values().all(has_task_majority);
     Ok(RecoveryProgress {
