@@ -51,7 +51,11 @@ fn list_permitted_versions(
         let is_number_reused = releases.iter().any(|known| known.release == release.release && known != *release);
         // A rollback takes back a version, also under a release that a recovery lost.
         let newest = releases.iter().find(|known| known.hash == release.hash && !known.is_withdrawal);
-        let is_undone = newest.is_some_and(|newest| is_listed(newest.release))
+        // A withdrawal since a recovery can have a lower number than a release that only a late site knows.
+        let is_withdrawn = !releases.contains(release)
+            && releases.iter().any(|later| later.is_withdrawal && later.released_at_ms > release.released_at_ms);
+        let is_undone = is_withdrawn
+            || newest.is_some_and(|newest| is_listed(newest.release))
             || match is_number_reused {
                 true => releases.iter().any(|later| later.release >= release.release && later.is_reversal()),
                 false => is_listed(release.release),

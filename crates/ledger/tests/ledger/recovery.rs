@@ -4,6 +4,7 @@ mod archive_outage;
 mod disks;
 mod earlier_releases;
 mod further_tasks;
+mod lost_releases;
 mod lost_uploads;
 mod scenarios;
 mod site_changes;
