@@ -589,6 +589,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [changed-delimiter-blocks-corrections](bugs/fixed/site/bug-changed-delimiter-blocks-corrections.md): After a change of the delimiter, one correction stopped the site
 - [check-log-accepts-emptied-directory](bugs/fixed/site/bug-check-log-accepts-emptied-directory.md): `check-log` accepted a log that the agent refused
 - [clamping-residual-selects-a-row](bugs/fixed/site/bug-clamping-residual-selects-a-row.md): The difference from a clamped column could select a row
+- [cleared-error-code-keeps-bad-quality](bugs/fixed/site/bug-cleared-error-code-keeps-bad-quality.md): A cleared error code kept a row's bad quality
 - [clipping-bound-copies-a-row](bugs/fixed/site/bug-clipping-bound-copies-a-row.md): The clipping bound was one row's value
 - [clipping-to-the-median-gives-rows](bugs/fixed/site/bug-clipping-to-the-median-gives-rows.md): A column that was clipped to its median gave a chosen row
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
@@ -664,10 +665,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [lost-state-file-grants-clearance](bugs/fixed/site/bug-lost-state-file-grants-clearance.md): A lost `state.json` cleared a reversed meter
 - [mean-of-a-product-copies-a-row](bugs/fixed/site/bug-mean-of-a-product-copies-a-row.md): The mean of a product copied one row past the clipping
 - [merged-site-adopts-reversed-meter](bugs/fixed/site/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter
+- [mixed-time-spellings-duplicate-rows](bugs/fixed/site/bug-mixed-time-spellings-duplicate-rows.md): Tags that spelled one instant differently got duplicate rows
 - [moved-local-output-hangs](bugs/fixed/site/bug-moved-local-output-hangs.md): A moved output directory that needed its archive hung
+- [new-delimiter-erases-stored-readings](bugs/fixed/site/bug-new-delimiter-erases-stored-readings.md): Under a new delimiter, a missing value erased stored readings
+- [new-delimiter-relabels-stored-readings](bugs/fixed/site/bug-new-delimiter-relabels-stored-readings.md): Under a new delimiter, another unit relabelled stored readings
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
 - [night-ends-before-clearance-applies](bugs/fixed/site/bug-night-ends-before-clearance-applies.md): A night without a release ended before its clearances applied
 - [null-erases-stored-booleans](bugs/fixed/site/bug-null-erases-stored-booleans.md): A null erased stored booleans, and `#N/A` any reading
+- [number-column-turned-text-is-rescaled](bugs/fixed/site/bug-number-column-turned-text-is-rescaled.md): A numeric column that became text multiplied its expired rows by 1,000
 - [offline-resume-is-lost](bugs/fixed/site/bug-offline-resume-is-lost.md): An offline `resume` was undone by the withdrawal before it
 - [offset-conversion-needs-approval](bugs/fixed/site/bug-offset-conversion-needs-approval.md): The mean of a unit conversion with an offset needed approval
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
@@ -679,6 +684,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
 - [opc-ua-history-trains-on-substituted-values](bugs/fixed/site/bug-opc-ua-history-trains-on-substituted-values.md): OPC UA history trained on substituted values
 - [opc-ua-ignores-long-timeout](bugs/fixed/site/bug-opc-ua-ignores-long-timeout.md): OPC UA ignored a long `source.timeout_seconds`
+- [opc-ua-lookback-fails-the-fetch](bugs/fixed/site/bug-opc-ua-lookback-fails-the-fetch.md): A refused read before `source.start` failed every fetch
 - [opc-ua-omits-value-at-start](bugs/fixed/site/bug-opc-ua-omits-value-at-start.md): OPC UA history omitted the value in force at `source.start`
 - [opc-ua-source-time-ahead-hides-stale-value](bugs/fixed/site/bug-opc-ua-source-time-ahead-hides-stale-value.md): An OPC UA timestamp in the future kept a stale value current
 - [opc-ua-unit-ignored](bugs/fixed/site/bug-opc-ua-unit-ignored.md): A node's `EngineeringUnits` were ignored
@@ -703,6 +709,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [prepared-task-suspends-control](bugs/fixed/site/bug-prepared-task-suspends-control.md): Preparing a task suspended a running `control`
 - [present-unit-relabels-stored-rows](bugs/fixed/site/bug-present-unit-relabels-stored-rows.md): A source that prints each tag's present unit relabelled the stored readings
 - [quality-column-silently-ignored](bugs/fixed/site/bug-quality-column-silently-ignored.md): A typed source's bad readings were imported if its quality column had another name
+- [quality-flag-is-kept-as-a-reading](bugs/fixed/site/bug-quality-flag-is-kept-as-a-reading.md): A quality flag was restored like a reading
 - [query-bounds-before-midnight](bugs/fixed/site/bug-query-bounds-before-midnight.md): A query that builds a grid from `$1` found no rows
 - [rare-mode-of-a-product-is-erased](bugs/fixed/site/bug-rare-mode-of-a-product-is-erased.md): An ordinary product lost a mode of several hours
 - [read-error-deletes-held-policy](bugs/fixed/site/bug-read-error-deletes-held-policy.md): A read error on `state.json` deleted a held policy

@@ -85,3 +85,29 @@ def test_correction_applies_after_a_change_of_the_servers_time_zone(deployment, 
     postgres.execute_sql("update history set value = value + 5 where tag = 'level'", database)
     assert summarize_column(deployment, 0) == (599, 415, 595)
     assert check_log(deployment)["skipped_rows"]["duplicate"] == 0
+
+
+@pytest.mark.parametrize(
+    ("old_type", "cell", "new_type", "expected"),
+    [
+        ("numeric(12, 3)", "-1.500", "text using replace(reward::text, '.', ',')", -1.5),
+        ("numeric(12, 3)", "-1.500", "text using reward::float8::text", -1.5),
+        ("text", "-1.500", "float8 using replace(reward, '.', '')::float8", -1500),
+    ],
+)
+def test_expired_number_keeps_its_value_under_another_type(
+    deployment, postgres, database, old_type, cell, new_type, expected
+):
+    table = f"create table history (timestamp timestamptz, level real, inflow real, reward {old_type})"
+    postgres.execute_sql(table, database)
+    rows = create_rows("north", 900)
+    cells = [
+        (row["timestamp"], row["level"], row["inflow"], cell if index % 2 else "0") for index, row in enumerate(rows)
+    ]
+    postgres.insert_rows(database, "history", cells)
+    write_site(deployment, format_source(postgres.format_url(database)) + COMMA_FORMAT)
+    column = check_log(deployment)["columns"][2]
+    assert column["min"] == expected
+    postgres.execute_sql(f"delete from history where timestamp < '{rows[500]['timestamp']}'", database)
+    postgres.execute_sql(f"alter table history alter reward type {new_type}", database)
+    assert check_log(deployment)["columns"][2] == column

@@ -282,7 +282,7 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
             && path.extension().is_some_and(|extension| extension == "csv")
             && row_directories.iter().any(|directory| path.starts_with(directory))
         {
-            if has_lost_rows(&path, &read_saved(name).unwrap_or_default())? {
+            if has_lost_rows(&path, &read_saved(name).unwrap_or_default(), &config.format)? {
                 return Ok(Some(format!("fetched rows that {} lacks", path.display())));
             }
         } else if path == trial_path || path == supervisor_path {

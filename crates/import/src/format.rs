@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::normalize_name;
-
 /// The default reads a file whose columns have the task's names and units. `docs/logs.md` describes each setting.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -43,11 +41,16 @@ impl LogFormat {
         matches!(self.reward_aggregation, Some(RewardAggregation::Sum))
     }
 
-    /// Whether `cell` in the column `column_name` makes import drop its row's readings.
-    pub fn is_bad_quality(&self, column_name: &str, cell: &str) -> bool {
-        // Each tag may have a column of its own, such as `load_quality`.
-        self.quality_column.as_ref().is_some_and(|name| normalize_name(column_name).ends_with(&normalize_name(name)))
-            && !self.good_quality.iter().any(|good| good.matches_text(cell))
+    pub fn has_decimal_comma(&self) -> bool {
+        self.decimal_mark == Some(DecimalMark::Comma)
+    }
+
+    pub fn get_quality_column(&self) -> Option<&str> {
+        self.quality_column.as_deref()
+    }
+
+    pub fn is_good_quality(&self, cell: &str) -> bool {
+        self.good_quality.iter().any(|good| good.matches_text(cell))
     }
 
     /// Returns the unit that `columns` declares for `tag`.
@@ -56,9 +59,14 @@ impl LogFormat {
         tags.find(|(name, format)| format.unit.is_some() && crate::is_same_column_name(tag, name))?.1.unit
     }
 
-    /// Whether `cell` is one of the `missing_values` of all columns.
-    pub fn is_missing_value(&self, cell: &str) -> bool {
-        self.missing_values.iter().any(|marker| marker.matches_text(cell))
+    /// Whether `cell` is one of the `missing_values` of all columns, or of a tag that `is_cell_tag` accepts.
+    pub fn is_missing_value(&self, cell: &str, is_cell_tag: impl Fn(&str) -> bool) -> bool {
+        let number = cell.replace(',', ".").parse().ok();
+        let is_match =
+            |marker: &Marker| marker.matches_text(cell) || number.is_some() && marker.parse_number() == number;
+        let mut tags = self.columns.iter().flat_map(|(name, entry)| entry.list_tags(name));
+        self.missing_values.iter().any(is_match)
+            || tags.any(|(tag, format)| format.missing_values.iter().any(is_match) && is_cell_tag(&tag))
     }
 
     pub(crate) fn has_tag(&self, task_column: &str) -> bool {

@@ -4,6 +4,7 @@
 //! The files' names are the only state, so an interrupted fetch has no cursor that could skip or repeat a row.
 //! See journal/decisions/site/history-sources.md.
 
+mod column_types;
 mod command;
 mod config;
 mod draft;

@@ -47,6 +47,16 @@ pub(crate) fn create_options(
     })
 }
 
+/// The server has answered a node's read with a bad status, unlike after a timeout or a lost connection.
+#[derive(Debug)]
+struct RefusedRead(StatusCode);
+
+impl std::fmt::Display for RefusedRead {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the status is {}", self.0)
+    }
+}
+
 struct HistoryNode {
     tag: String,
     id: NodeId,
@@ -165,7 +175,7 @@ impl OpcUaSource {
         let response = self.session.session.history_read(action, timestamps, is_release, &nodes);
         let result = apply_timeout(self.timeout, response).await??.pop().context("the response has no result")?;
         let status = result.status_code;
-        ensure!(!status.is_bad() || status == StatusCode::BadNoData, "the status is {status}");
+        ensure!(!status.is_bad() || status == StatusCode::BadNoData, RefusedRead(status));
         let values = result.history_data.into_inner_as::<HistoryData>().and_then(|data| data.data_values);
         Ok((values.unwrap_or_default(), result.continuation_point))
     }
@@ -247,7 +257,14 @@ impl OpcUaSource {
                 last_value = Some(data.clone());
                 Ok(())
             };
-            self.read_history(node_id, Period { start, end }, keep_value).await?;
+            match self.read_history(node_id, Period { start, end }, keep_value).await {
+                // A server may refuse times before its retention. A value from a partly read window may not be the last.
+                Err(error) if error.is::<RefusedRead>() => {
+                    tracing::warn!("cannot read the value of {node_id} before source.start: {error}");
+                    return Ok(None);
+                }
+                result => result?,
+            }
             if last_value.is_some() {
                 break;
             }

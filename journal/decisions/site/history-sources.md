@@ -104,6 +104,20 @@ Stored readings that recur unchanged under another unit mean either that the uni
 With a column of units, the new rows are stored meanwhile. With a unit in the header, that period's are not, since a column has only one. Other periods are stored in either case.
 Another spelling of the unit needs no setting, nor do zeros, nor a few unchanged readings among converted ones. Nobody is asked about the readings between the last fetch and the change, which arrive only under the new unit.
 
+## One set of rules for every syntax
+
+A tester found six regressions in the merge. Each came from a rule that was copied, or applied to more cells than it was meant for. The invariant is that a stored reading is neither lost nor read differently.
+The rejected options were judged on paper.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Another delimiter | Converting the stored rows: one file would have two decimal marks | The ordinary cell merge runs on decoded cells, and a stored row goes only if that takes nothing from it |
+| Two spellings of an instant | Keys of instants: where each tag has its own spelling, the key has no label, so one tag's row would replace another's | No respelling in such a table |
+| A cleared number beside a validated flag | Restoring only the columns that import reads: a fetch serves any task | A number under a bad flag was no reading |
+| A column's new type | A list of types for each file: a merged file has rows of both. Decimal commas: the new text may have points. Refusing the log: the site stops | Stored numbers get a form without a point, before the types change |
+
+A third property test changes delimiters, nulls and spellings of times under a `[format]`, which the first two lacked.
+
 ## PostgreSQL
 
 `copy` takes no parameters, and inserting them as text needs a lexer for SQL. The query is wrapped instead, and the server casts

@@ -13,6 +13,7 @@ use pessimist_files::{PRIVATE_MODE, inherit_owner, read_if_present, remove_durab
 use pessimist_import::TYPED_SOURCE_EXTENSION;
 use serde::Serialize;
 
+use crate::column_types::remove_ambiguous_points;
 use crate::command::CommandSource;
 use crate::config::{SourceConfig, SourceKind};
 use crate::merge::{MergeRules, OUTDATED_EXTENSION, Outline, adopt_offsets, merge_rows};
@@ -126,7 +127,12 @@ pub fn fetch_history_until(
             let path = directory.with_extension(TYPED_SOURCE_EXTENSION);
             let text = text_column_names.join("\n");
             // The stored numbers of a column whose type has changed may have another syntax.
-            if read_if_present(&path)?.is_some_and(|stored| stored != text.as_bytes()) {
+            if let Some(stored) = read_if_present(&path)?.filter(|stored| stored != text.as_bytes()) {
+                if config.format.has_decimal_comma() {
+                    let stored = String::from_utf8_lossy(&stored);
+                    let [old_names, new_names] = [&*stored, &text].map(|text| Vec::from_iter(text.lines()));
+                    remove_ambiguous_points(&directory, [&old_names, &new_names])?;
+                }
                 request_refresh(&directory)?;
             }
             anyhow::Ok(write_if_changed(&path, text.as_bytes(), PRIVATE_MODE)?)
@@ -357,7 +363,7 @@ impl<'a> Fetch<'a> {
         Ok(self.store_rows(file, name, MergeRules { confirmed_line: &line, ..rules })?.0)
     }
 
-    /// The only function that changes a stored file. Returns whether that keeps rows or values which `file` lacks, and
+    /// The only function that changes a stored value. Returns whether that keeps rows or values which `file` lacks, and
     /// the line that a second response must confirm.
     ///
     /// It leaves an unchanged file as it is, so that the agent does not import it again.

@@ -3,10 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_import::{LogFormat, is_known_unit, is_other_unit, is_same_unit, is_unit_column_name, split_cell_unit};
+use pessimist_import::{
+    LogFormat, is_known_unit, is_other_unit, is_same_column_name, is_same_unit, is_unit_column_name, split_cell_unit,
+};
 
 use super::columns::{Column, decode_cell};
-use super::table::{is_number, is_zero, trim_cell};
+use super::quality::{QualityColumn, list_quality_columns};
+use super::table::{is_number, is_zero, split_cells, split_line_end, trim_cell};
 use super::{Cells, MergeRules, is_null};
 
 /// Returns the number or the boolean that import reads in `cell`, without its unit.
@@ -24,11 +27,21 @@ fn find_cell_unit(cell: &[u8]) -> Option<String> {
     split_cell_unit(&decode_cell(cell).replace("\"\"", "\"")).1.map(String::from)
 }
 
+pub(super) fn clear_cells(row: &[u8], delimiter: u8, columns: impl IntoIterator<Item = usize>) -> Vec<u8> {
+    let mut cells = Vec::from_iter(split_cells(row, delimiter));
+    for column in columns {
+        // The zero byte belongs to the delimiter in UTF-16.
+        cells.get_mut(column).into_iter().for_each(|cell| *cell = if cell.contains(&0) { b"\0" } else { b"" });
+    }
+    [cells.join(&delimiter), split_line_end(row).1.into()].concat()
+}
+
 pub(super) struct CellMerger<'a> {
     columns: &'a [Column<'a>],
     received_count: usize,
     unit_columns: Vec<usize>,
-    /// The columns of both tables outside the key.
+    quality_columns: Vec<QualityColumn>,
+    /// The columns of both tables outside the key, other than `quality_columns`.
     reading_columns: Vec<usize>,
     corrects_units: Option<bool>,
     format: Option<&'a LogFormat>,
@@ -40,15 +53,22 @@ impl<'a> CellMerger<'a> {
     pub fn new(
         columns: &'a [Column<'a>],
         received_count: usize,
-        reading_columns: Vec<usize>,
+        mut reading_columns: Vec<usize>,
         MergeRules { corrects_units, format, .. }: MergeRules<'a>,
     ) -> Self {
         let is_unit_column = |&index: &usize| {
             columns[index].header_cells.first().is_some_and(|name| is_unit_column_name(&decode_cell(name)))
         };
         let unit_columns = (0..columns.len()).filter(is_unit_column).collect();
+        let mut quality_columns = list_quality_columns(columns, format);
+        reading_columns.retain(|&index| quality_columns.iter().all(|column| column.index != index));
+        quality_columns.retain(|column| column.index < received_count && columns[column.index].stored_index.is_some());
+        for column in &mut quality_columns {
+            column.described_columns.retain(|index| reading_columns.contains(index));
+        }
         Self {
             columns,
+            quality_columns,
             received_count,
             unit_columns,
             reading_columns,
@@ -58,16 +78,50 @@ impl<'a> CellMerger<'a> {
         }
     }
 
+    /// Whether import reads neither a value nor a status in `row[column]`.
+    pub fn is_absent(&self, row: &Cells, column: usize) -> bool {
+        // A wide table has the tag in its header, and a long one in its row.
+        let labels = || self.columns[column].header_cells.iter().chain(row);
+        let is_cell_tag = |tag: &str| labels().any(|label| is_same_column_name(&decode_cell(label), tag));
+        is_null(row[column])
+            || self.format.is_some_and(|format| format.is_missing_value(&decode_cell(row[column]), is_cell_tag))
+    }
+
+    /// Returns the columns in which a number of `cells` would conflict with a copy of the `stored` row.
+    pub fn list_replaced_columns(&self, cells: &Cells, stored: &Cells) -> Vec<usize> {
+        let is_replaced = |&column: &usize| {
+            (self.columns[column].is_converted || cells[column] != stored[column])
+                && is_number(cells[column])
+                && !self.is_absent(cells, column)
+        };
+        self.reading_columns.iter().copied().filter(is_replaced).collect()
+    }
+
     /// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
     /// unchanged reading. A restored number keeps a bad quality flag. A converted column takes nothing from `stored`.
     pub fn complete_cells<'b>(&mut self, mut cells: Cells<'b>, stored: &Cells<'b>) -> Cells<'b> {
         let is_equal = |column: usize| trim_cell(cells[column]) == trim_cell(stored[column]);
-        let is_absent =
-            |cell| is_null(cell) || self.format.is_some_and(|format| format.is_missing_value(&decode_cell(cell)));
         // In a column of units, `F` is no boolean.
         let has_reading = |column, cell| is_number(cell) || !self.unit_columns.contains(&column) && is_reading(cell);
-        let is_restored =
-            |column: usize| !is_equal(column) && is_absent(cells[column]) && has_reading(column, stored[column]);
+        let is_good = |cell| self.format.is_some_and(|format| format.is_good_quality(&decode_cell(cell)));
+        let is_received = |&column: &usize| has_reading(column, cells[column]) && !self.is_absent(&cells, column);
+        // A number under a bad flag, such as an error code, was no reading. It must not invalidate the received ones.
+        let is_validated = |flag: &&QualityColumn| {
+            !flag.is_repeated
+                && !is_good(stored[flag.index])
+                && is_good(cells[flag.index])
+                && flag.described_columns.iter().any(is_received)
+        };
+        let validated_flags = Vec::from_iter(self.quality_columns.iter().filter(is_validated));
+        let is_restorable = |&column: &usize| {
+            !is_equal(column)
+                && self.is_absent(&cells, column)
+                && has_reading(column, stored[column])
+                && self.quality_columns.iter().all(|flag| flag.index != column)
+                && validated_flags.iter().all(|flag| !flag.described_columns.contains(&column))
+        };
+        let restored_columns = Vec::from_iter((0..self.received_count).filter(is_restorable));
+        let is_restored = |column: usize| restored_columns.binary_search(&column).is_ok();
         let readings = || self.reading_columns.iter().copied();
         let is_changed = |column: usize| {
             !is_equal(column)
@@ -118,14 +172,14 @@ impl<'a> CellMerger<'a> {
                     usize::from(readings().any(is_nonzero));
             }
         }
-        if let Some(format) = self.format.filter(|_| has_restored_number) {
-            kept_columns.extend((0..self.received_count).filter(|&column| {
-                let name =
-                    self.columns[column].header_cells.first().filter(|_| self.columns[column].stored_index.is_some());
-                name.is_some_and(|name| {
-                    format.is_bad_quality(&decode_cell(name), &decode_cell(trim_cell(stored[column])))
-                })
-            }));
+        for QualityColumn { index, described_columns, .. } in &self.quality_columns {
+            let describes_restored = described_columns.iter().copied().any(is_restored);
+            let is_flag_absent = is_null(cells[*index]) && !is_good(cells[*index]);
+            let is_kept = match describes_restored {
+                true => is_flag_absent || !is_good(stored[*index]),
+                false => is_flag_absent && is_reading(stored[*index]),
+            };
+            kept_columns.extend(is_kept.then_some(*index));
         }
         kept_columns.into_iter().for_each(|column| cells[column] = stored[column]);
         cells

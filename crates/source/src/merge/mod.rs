@@ -7,9 +7,12 @@ mod cells;
 #[cfg(test)]
 mod change_tests;
 mod columns;
+#[cfg(test)]
+mod format_tests;
 mod key;
 mod offsets;
 mod other_syntax;
+mod quality;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -22,11 +25,11 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
-use cells::{CellMerger, is_reading};
+use cells::{CellMerger, clear_cells, is_reading};
 use columns::{JoinedColumns, decode_cell, join_columns};
 use key::{extract_key, select_key_columns};
 pub(crate) use offsets::adopt_offsets;
-use other_syntax::{find_changed_legend_units, list_unrepeated_rows};
+use other_syntax::{UnrepeatedRows, find_changed_legend_units, find_unrepeated_rows};
 use pessimist_files::read_if_present;
 use pessimist_import::{LogFormat, is_same_column_name};
 use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
@@ -156,25 +159,28 @@ fn merge_tables<'a>(
     let list_kept_rows = |matches: &[Option<usize>]| {
         Vec::from_iter(stored_rows.iter().zip(matches).filter(|(_, index)| index.is_none()).map(|(row, _)| *row))
     };
-    let separate_tables = |kept_rows: Vec<&'a [u8]>| {
-        let new_row_count = received_rows.len().saturating_sub(stored_rows.len()) as u64;
-        let earlier_text = match kept_rows.len() {
-            0 => None,
-            count if count == stored_rows.len() => Some(stored_text.into()),
-            _ => Some([&stored.lines[..stored.row_indexes[0]], &kept_rows].concat().concat()),
-        };
-        Merge { earlier_text, ..Merge::new(received_text, new_row_count, kept_rows) }
-    };
     // A column has one unit, so no file can hold the readings of both.
     let ask_about_units = |units| {
         let unit_question = Some(format_unit_question(units, "make the source convert its earlier readings"));
         Merge { unit_question, ..Merge::new(stored_text, 0, stored_rows.clone()) }
     };
+    let separate_tables = |UnrepeatedRows { rows, text, relabelled_units }| {
+        let has_corrected_unit = relabelled_units.is_some();
+        if let Some(units) = relabelled_units.filter(|_| rules.corrects_units != Some(true)) {
+            return ask_about_units(units);
+        }
+        let new_row_count = received_rows.len().saturating_sub(stored_rows.len()) as u64;
+        let earlier_text = (!rows.is_empty()).then(|| match text == stored_rows.concat() {
+            true => stored_text.into(),
+            false => [stored.lines[..stored.row_indexes[0]].concat(), text].concat(),
+        });
+        Merge { earlier_text, has_corrected_unit, ..Merge::new(received_text, new_row_count, rows) }
+    };
     let legend_units = find_changed_legend_units(stored, &received);
     if let Some(units) = legend_units.clone() {
         // Converted readings differ from the stored ones.
         if matches.iter().flatten().count() <= stored_rows.len().min(received_rows.len()) / 2 {
-            return separate_tables(list_unrepeated_rows(stored, &received));
+            return separate_tables(find_unrepeated_rows(stored, &received, rules));
         } else if rules.corrects_units != Some(true) {
             return ask_about_units(units);
         }
@@ -186,7 +192,7 @@ fn merge_tables<'a>(
     let Some(JoinedColumns { columns, received_count, relabelled_units }) =
         join_columns(stored, &received, rules.format)
     else {
-        return separate_tables(list_unrepeated_rows(stored, &received));
+        return separate_tables(find_unrepeated_rows(stored, &received, rules));
     };
     if let Some(units) = relabelled_units.clone().filter(|_| rules.corrects_units != Some(true)) {
         return ask_about_units(units);
@@ -224,13 +230,13 @@ fn merge_tables<'a>(
                 && (0..received_count).any(|column| !shared_columns.contains(&column) && has_numbers(1, column))
         };
         if lacks_label || stored_key.len() > 1 && replaces_values() {
-            return separate_tables(stored_rows.clone());
+            return separate_tables(UnrepeatedRows::from_table(stored));
         }
     }
     let key_columns = select_key_columns(list_rows, &shared_columns);
     let reading_columns = Vec::from_iter(shared_columns.iter().copied().filter(|column| !key_columns.contains(column)));
     let converted_columns = Vec::from_iter((0..received_count).filter(|&column| columns[column].is_converted));
-    let mut cell_merger = CellMerger::new(&columns, received_count, reading_columns.clone(), rules);
+    let mut cell_merger = CellMerger::new(&columns, received_count, reading_columns, rules);
     // It has the stored rows whose reading in a converted column the response lacks.
     let mut earlier_rows = Vec::new();
 
@@ -261,19 +267,13 @@ fn merge_tables<'a>(
             };
             let received_cells = split_received(received_rows[index]);
             let cells = cell_merger.complete_cells(received_cells.clone(), &stored_cells);
-            let lacks_reading =
-                converted_columns.iter().any(|&column| is_null(cells[column]) && is_reading(stored_cells[column]));
+            let lacks_reading = converted_columns
+                .iter()
+                .any(|&column| is_reading(stored_cells[column]) && cell_merger.is_absent(&cells, column));
             if lacks_reading {
-                // A converted or corrected number would conflict with its stored copy.
-                let mut earlier_cells = Vec::from_iter(split_cells(row, delimiter));
-                for &column in reading_columns.iter().filter(|&&column| is_number(cells[column])) {
-                    if converted_columns.contains(&column) || cells[column] != stored_cells[column] {
-                        let cell = columns[column].stored_index.and_then(|index| earlier_cells.get_mut(index));
-                        // The zero byte belongs to the delimiter in UTF-16.
-                        cell.into_iter().for_each(|cell| *cell = if cell.contains(&0) { b"\0" } else { b"" });
-                    }
-                }
-                earlier_rows.extend([earlier_cells.join(&delimiter), split_line_end(row).1.into()].concat());
+                let replaced_columns = cell_merger.list_replaced_columns(&cells, &stored_cells).into_iter();
+                let stored_indexes = replaced_columns.filter_map(|column| columns[column].stored_index);
+                earlier_rows.extend(clear_cells(row, delimiter, stored_indexes));
             }
             kept_rows.extend((lacks_reading || cells != received_cells).then_some(*row));
             if cells != received_cells {
@@ -313,7 +313,7 @@ fn merge_tables<'a>(
 }
 
 /// Whether `copy`, an earlier text of the fetched file at `path`, has a row that no file of its directory has.
-pub fn has_lost_rows(path: &Path, copy: &[u8]) -> io::Result<bool> {
+pub fn has_lost_rows(path: &Path, copy: &[u8], format: &LogFormat) -> io::Result<bool> {
     // A warning has told the engineer to delete such a file in order to drop its rows.
     let list_path = path.parent().unwrap_or(path).with_extension(OUTDATED_EXTENSION);
     let outdated_names = read_if_present(&list_path)?.unwrap_or_default();
@@ -327,7 +327,7 @@ pub fn has_lost_rows(path: &Path, copy: &[u8]) -> io::Result<bool> {
     if current == copy {
         return Ok(false);
     }
-    let rules = MergeRules { corrects_units: Some(true), ..MergeRules::default() };
+    let rules = MergeRules { corrects_units: Some(true), format: Some(format), ..MergeRules::default() };
     let copy = adopt_offsets(copy, &current);
     let kept_rows = merge_rows(&copy, &current, rules).kept_rows;
     let mut rows: HashSet<_> = kept_rows.into_iter().map(trim_cell).collect();

@@ -11,7 +11,19 @@ fn parse_instant(cell: &[u8]) -> Option<Timestamp> {
     std::str::from_utf8(trim_cell(cell)).ok()?.parse().ok()
 }
 
+/// Returns the cell of each instant in `column`, or `None` if an instant has two, as when tags come from two loggers.
+fn collect_spellings<'a>(table: &Table<'a>, column: usize) -> Option<HashMap<Timestamp, &'a [u8]>> {
+    let mut spellings = HashMap::new();
+    for cell in table.list_rows().filter_map(|row| split_cells(row, table.delimiter).nth(column)) {
+        if parse_instant(cell).is_some_and(|instant| *spellings.entry(instant).or_insert(cell) != cell) {
+            return None;
+        }
+    }
+    Some(spellings)
+}
+
 /// Returns `stored_text` with each time written as in `received_text`, if that has the same instant with another offset.
+/// A column in which one table has two spellings of an instant stays, since its spelling is part of a row's identity.
 pub(crate) fn adopt_offsets<'a>(stored_text: &'a [u8], received_text: &[u8]) -> Cow<'a, [u8]> {
     let [stored, received] = [stored_text, received_text].map(Table::parse_text);
     let list_time_columns = |table: &Table| {
@@ -21,8 +33,8 @@ pub(crate) fn adopt_offsets<'a>(stored_text: &'a [u8], received_text: &[u8]) -> 
     // For each column of times, the received cell of each instant.
     let mut spellings = HashMap::<_, HashMap<_, _>>::new();
     for (stored_column, column) in list_time_columns(&stored).into_iter().zip(list_time_columns(&received)) {
-        let cells = received.list_rows().filter_map(|row| split_cells(row, received.delimiter).nth(column));
-        spellings.insert(stored_column, cells.filter_map(|cell| Some((parse_instant(cell)?, cell))).collect());
+        let cells = collect_spellings(&stored, stored_column).and_then(|_| collect_spellings(&received, column));
+        spellings.extend(cells.map(|cells| (stored_column, cells)));
     }
     let find_spelling = |column, cell: &[u8]| {
         spellings.get(&column)?.get(&parse_instant(cell)?).copied().filter(|spelling| *spelling != cell)

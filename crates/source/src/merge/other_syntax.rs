@@ -4,11 +4,11 @@ use std::collections::HashMap;
 
 use pessimist_import::{is_other_unit, list_legend_units};
 
-use super::cells::is_reading;
-use super::columns::decode_cell;
+use super::cells::{CellMerger, clear_cells};
+use super::columns::{Column, decode_cell};
 use super::key::{extract_key, select_key_columns};
 use super::table::{Table, split_cells};
-use super::{Cells, is_null};
+use super::{Cells, MergeRules};
 
 fn decode_cells(table: &Table, line: &[u8]) -> Vec<String> {
     split_cells(line, table.delimiter).map(decode_cell).collect()
@@ -48,15 +48,38 @@ fn pair_columns(stored: &Table, received: &Table) -> Option<Vec<usize>> {
     stored_columns.iter().map(find_column).collect()
 }
 
-/// Returns the stored rows that no received row replaces. A copy of any other would conflict with its next correction.
-pub(super) fn list_unrepeated_rows<'a>(stored: &Table<'a>, received: &Table) -> Vec<&'a [u8]> {
-    let Some(received_columns) = pair_columns(stored, received) else { return stored.list_rows().collect() };
+/// The stored rows that no received row replaces. A copy of any other would conflict with its next correction.
+pub(super) struct UnrepeatedRows<'a> {
+    pub rows: Vec<&'a [u8]>,
+    /// The `rows` without the numbers that the response corrects.
+    pub text: Vec<u8>,
+    /// See [`CellMerger::find_relabelled_units`].
+    pub relabelled_units: Option<[String; 2]>,
+}
+
+impl<'a> UnrepeatedRows<'a> {
+    pub fn from_table(stored: &Table<'a>) -> Self {
+        let rows = Vec::from_iter(stored.list_rows());
+        Self { text: rows.concat(), rows, relabelled_units: None }
+    }
+}
+
+/// A received row replaces a stored one only if a merge in one syntax would take no cell from that.
+pub(super) fn find_unrepeated_rows<'a>(stored: &Table<'a>, received: &Table, rules: MergeRules) -> UnrepeatedRows<'a> {
+    let (Some(received_columns), Some(headers)) = (pair_columns(stored, received), stored.list_columns()) else {
+        return UnrepeatedRows::from_table(stored);
+    };
+    let replace_decimal_comma = |cell: &String| match cell.trim_start_matches(['+', '-']).starts_with(char::is_numeric)
+    {
+        true => cell.replace(',', "."),
+        false => cell.clone(),
+    };
     let columns = Vec::from_iter(0..received_columns.len());
     let texts = [(stored, &columns), (received, &received_columns)].map(|(table, columns)| {
         let select_cells = |row| {
             let cells = decode_cells(table, row);
             Vec::from_iter(
-                columns.iter().map(|&column| cells.get(column).map(|cell| cell.replace(',', ".")).unwrap_or_default()),
+                columns.iter().map(|&column| cells.get(column).map(replace_decimal_comma).unwrap_or_default()),
             )
         };
         Vec::from_iter(table.list_rows().map(select_cells))
@@ -65,12 +88,26 @@ pub(super) fn list_unrepeated_rows<'a>(stored: &Table<'a>, received: &Table) -> 
     let key_columns = select_key_columns(list_rows, &columns);
     let mut received_rows = HashMap::<_, Vec<_>>::new();
     list_rows(1).rev().for_each(|row| received_rows.entry(extract_key(&row, &key_columns)).or_default().push(row));
-    let mut kept_rows = Vec::new();
+    let reading_columns = Vec::from_iter(columns.iter().copied().filter(|column| !key_columns.contains(column)));
+    let create_column = |(index, header_cells)| Column {
+        header_cells,
+        stored_index: Some(index),
+        is_converted: false,
+        keeps_stored_header: false,
+    };
+    let columns = Vec::from_iter(headers.into_iter().enumerate().map(create_column));
+    // The response is stored unchanged, so it cannot get the stored units that `corrects_units = false` would keep.
+    let rules = MergeRules { corrects_units: rules.corrects_units.filter(|corrects_units| *corrects_units), ..rules };
+    let mut merger = CellMerger::new(&columns, columns.len(), reading_columns, rules);
+    let (mut rows, mut text) = (Vec::new(), Vec::new());
     for (row, cells) in stored.list_rows().zip(list_rows(0)) {
-        let successor = received_rows.get_mut(&extract_key(&cells, &key_columns)).and_then(Vec::pop);
-        let lacks_reading =
-            |successor: Cells| cells.iter().zip(successor).any(|(old, new)| is_null(new) && is_reading(old));
-        kept_rows.extend(successor.is_none_or(lacks_reading).then_some(row));
+        let replaced_columns = match received_rows.get_mut(&extract_key(&cells, &key_columns)).and_then(Vec::pop) {
+            Some(successor) if merger.complete_cells(successor.clone(), &cells) == successor => continue,
+            Some(successor) => merger.list_replaced_columns(&successor, &cells),
+            None => Vec::new(),
+        };
+        rows.push(row);
+        text.extend(clear_cells(row, stored.delimiter, replaced_columns));
     }
-    kept_rows
+    UnrepeatedRows { rows, text, relabelled_units: merger.find_relabelled_units() }
 }

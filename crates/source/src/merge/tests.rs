@@ -146,11 +146,11 @@ fn copy_has_lost_rows_unless_each_is_corrected_or_in_another_file() {
     let directory = tempfile::tempdir().unwrap();
     let [path, other_path] = ["first.csv", "second.csv"].map(|name| directory.path().join(name));
     let copy = b"time,a\n2026-01-01 00:00,1\n2026-01-01 01:00,2\n";
-    assert!(has_lost_rows(&path, copy).unwrap());
+    assert!(has_lost_rows(&path, copy, &LogFormat::default()).unwrap());
     std::fs::write(&path, "time,a\n2026-01-01 01:00,7\n2026-01-01 02:00,3\n2026-01-01 03:00,4\n").unwrap();
-    assert!(has_lost_rows(&path, copy).unwrap());
+    assert!(has_lost_rows(&path, copy, &LogFormat::default()).unwrap());
     std::fs::write(other_path, "time,a\n2026-01-01 00:00,1\n").unwrap();
-    assert!(!has_lost_rows(&path, copy).unwrap());
+    assert!(!has_lost_rows(&path, copy, &LogFormat::default()).unwrap());
 }
 
 #[test]
