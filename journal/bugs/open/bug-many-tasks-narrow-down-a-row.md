@@ -7,10 +7,18 @@ A narrower `max` of a column needs no expression at all. The noise in an upload 
 and a selective reward can decide a gradient's sign.
 
 These were only reasoned. A task that knows how many kept rows exceed a selected one can put it at the rank of the coverage, or at the rank 16 at which a constraint is clipped.
-A polynomial that cancels exactly shows its rounding as a step, which a `mean` can copy. The secrets are hashes of the observations and actions, so a task that makes all but one value known allows a search.
+A polynomial that cancels exactly shows its rounding as a step, which selects rows without counting as selective. The secrets are hashes of the observations and actions, so a task that makes all but one value known allows a search.
 A constraint's effects repeat its last known value through a gap.
 The gain model's offsets and a soft sensor's calibration are quantiles, and the offsets have no noise. A task's `estimate` can select a row, which `--write-constants` stores as a constant.
 
-**Next step.** Round the count with a secret offset, and keep a budget of changed tasks, beyond which the site asks its engineer.
+**Attempts.** Three answers to the count were simulated, each against a search for a value of 11 bits, 300 times. None was built into the agent.
+
+| The heartbeat's count | Tasks | Exact results |
+|---|---:|---:|
+| Exact | 12 | 100% |
+| Rounded to 32 with a secret offset, whose boundary the search first finds by omitting known rows | 17 | 100% |
+| With new noise of 16 rows for each task, against 8 copies of the row | 1,500 | 86% |
+
+So rounding does not help. Noise would, together with a budget of changed tasks beyond which the site asks its engineer, but `transition_count` would then no longer equal that of `check-log`.
 
 **Expected failure.** `test_transition_count_does_not_answer_a_test_of_one_row`.

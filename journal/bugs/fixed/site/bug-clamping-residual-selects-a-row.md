@@ -6,7 +6,7 @@
 
 **Cause.** A value within 1e-5 of its range's width was clamped.
 
-**Fix.** A derived input or observation within that tolerance stays as it is, unless it is within 1e-9 of the bound. Every product of logged values is clipped too, which covers a clamped logged column.
+**Fix.** A value that is derived from inputs or the clock, and is within that tolerance, stays as it is, unless it is within 1e-9 of the bound. Every product of logged values is clipped too, which covers a clamped logged column.
 
 **Test.** `difference_from_a_clamped_clock_selects_no_row`, `only_a_selective_column_loses_the_values_of_a_few_rows`.
 
