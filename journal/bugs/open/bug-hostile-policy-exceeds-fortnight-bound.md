@@ -1,7 +1,8 @@
 # A hostile policy can exceed the harm bounds in a cold fortnight (open)
 
-**Known issue (harm to a plant).** In the year benchmark with `--workloads field --policy random`, a plant lost 9.6% of a mean fortnight's cost, against a target of 8%.
-Without declared constraints a plant lost 14%, and a hostile policy can also exceed the target for violations.
+**Known issue (harm to a plant).** A hostile policy can cost a supervised plant 10 to 16% of a mean fortnight's cost, and add violations in 1% of the steps.
+
+**Latest measurements.** With `--workloads field --policy random`, a plant lost 9.6%, and without declared constraints 14%.
 
 **Earlier measurements.** In the year benchmark, a random policy lost 10 to 16% of a mean fortnight's cost at `field` plants with a tank, against a target of 8%. On `alliance`, one raised violations by 1.1 points, against 0.5.
 

@@ -1,8 +1,8 @@
 # A learned policy can lose over 5% in a fortnight (open)
 
-**Known issue (harm to a plant).** In the year benchmark with `--no-constraints`, 3 of 48 plants lost 5 to 9% of a mean fortnight's cost under the learned policy, against a target of 5%. All of them saved over the year.
+**Known issue (harm to a plant).** In the year benchmark with `--no-constraints`, 3 of 48 plants lost 5 to 9% of a mean fortnight's cost under the learned policy. All of them saved over the year.
 
-**Found by** [the benchmark](../../measurements/year-without-constraints.md). With constraints, two of 48 plants of seed 202 had lost 5.2 and 8.0%.
+**Found by** [the benchmark](../../measurements/year-without-constraints.md), whose target is 5%. With constraints, two of 48 plants of seed 202 had lost 5.2 and 8.0%.
 
 **Cause.** Plant 3 of `independent` seed 1 was traced. In cold weather its own controller has no margin, so an offset of 0.7 K leaves demand unmet at the daily peaks. Each peak costs up to 6 hours of the mean cost,
 mostly after the fallback has begun, since the cooler water is already in the pipes. A rise of three hours is too long for a spike, so the smoother attributes a part of it to the reference's error.

@@ -1,6 +1,6 @@
 # Policy files still add some violations (partly open)
 
-**Known issue (harm to a plant).** Without the supervisor, a policy file can add violations. In the year benchmark with `--score-files`, the worst of 48 plants had 2.3 points more, against a target of 0.2.
+**Known issue (harm to a plant).** Without the supervisor, a policy file can add violations. In the year benchmark with `--score-files`, the worst of 48 plants had 2.3 points more.
 Run it through `advise` or `control`.
 
 **Earlier measurements.** Without the supervisor, a policy file that runs at its limits can add violations: up to 1.6 points at three of 12 `independent` plants, against a target of 0.2.

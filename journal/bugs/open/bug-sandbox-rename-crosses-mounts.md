@@ -1,8 +1,8 @@
 # A reference command cannot rename or link a file into an allowed path
 
-**Known issue (stalls and crashes).** A reference command that renames or links a file from `TMPDIR` into one of `sandbox.allowed_paths` fails with "Invalid cross-device link", which it did not in 0.4.0.
+**Known issue (stalls and crashes).** A reference command that renames or links a file from `TMPDIR` into one of `sandbox.allowed_paths` fails with "Invalid cross-device link".
 
-Case: `sandbox-rename-crosses-mounts`. **Found by** a tester of the fix that gave commands their own mounts.
+Case: `sandbox-rename-crosses-mounts`. **Found by** a tester of the fix that gave commands their own mounts. It is a regression from 0.4.0.
 
 **Cause.** Each writable path is a bind mount of its own, and Linux renames and links only within one mount.
 

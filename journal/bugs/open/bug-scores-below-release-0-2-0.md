@@ -1,7 +1,7 @@
 # Small fleets score below release 0.2.0 (on some seeds; open)
 
-**Known issue (a worse policy).** With 12 equal plants, the shared policy's score varies with any change of the learner, and some fleets score less than in 0.2.0.
-Without measured constraints, first-night policy files also save less than in 0.2.0, since they stay within the plant's own log.
+**Known issue (a worse policy).** With 12 equal plants, the shared policy's score varies by about 10 points of 100 with small changes of the learner.
+Without measured constraints, first-night policy files save little, since they stay within the plant's own log.
 
 **Earlier measurements.** With 12 equal plants, the shared policy's score varies by about 10 points of 100 with any change of the learner, and one fleet scores 19 less than in 0.2.0. Without measured constraints, first-night policy files save 0.8% instead of 6%, since they stay within the plant's own log.
 

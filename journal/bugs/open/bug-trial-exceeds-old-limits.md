@@ -1,7 +1,7 @@
 # A trial moves faster and further than the tests of 0.2.0 allowed (open)
 
 **Known issue (harm to a plant).** A trial can move a setpoint well beyond its amplitude on the first day. It finds a limit
-that only the reward shows again in each operating condition, and so causes more shortfall than the tests of 0.2.0 allowed.
+that only the reward shows again in each operating condition, and causes a shortfall each time.
 
 **Earlier measurements.** It finds a limit that only the reward shows again in each operating condition: a test plant's shortfall is about 100, where the tests of 0.2.0 allowed 30.
 

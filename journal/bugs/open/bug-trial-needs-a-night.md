@@ -1,7 +1,7 @@
 # A trial at a plant without variation saves nothing before the next night (open)
 
 **Known issue (a worse policy).** If no log has varied a setpoint, a trial saves nothing until a night has learned from its
-dither. Release 0.2.0 saved without a night.
+dither.
 
 **Earlier measurements.** In 20 days without a night, a test plant lost 0.06%, where 0.2.0 saved 6%.
 

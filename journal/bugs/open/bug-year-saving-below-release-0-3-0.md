@@ -1,7 +1,6 @@
 # Plants may save less over a year than with release 0.3.0 (open)
 
 **Known issue (a worse policy).** In the year benchmark, plants realize only 36 to 51% of the possible saving, and on `field` hardly more than by always asking for the lowest setpoints.
-An earlier build saved slightly less than 0.3.0, and that comparison was not repeated.
 
 **Earlier measurements.** In the last comparison, plants saved 4.72% over a year instead of 0.3.0's 5.00%. On seed 202 they realized 31 to 52% of the possible saving, and two of 48 lost over 5% in one fortnight, at worst 8%.
 
