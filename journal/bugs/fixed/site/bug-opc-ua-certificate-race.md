@@ -2,7 +2,7 @@
 
 **Found by** a review of release 0.4.0.
 
-**Symptom.** Three threads that started together got different certificates.
+**Symptom.** Simultaneous first starts could leave a key beside another certificate. That was read in the code, and not reproduced.
 
 **Cause.** The agent and `control` share the directory, and each tested for the certificate before it wrote two files.
 
