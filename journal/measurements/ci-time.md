@@ -68,3 +68,11 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 
 **After a search for further races** ([operations](races-in-operations-tests.md), [other tests](races-in-other-tests.md)), pytest has 12 workers instead of 16, which leaves the sites' and replicas' low-priority threads more CPU time.
 That change's effect on failures was not measured by itself. The next three cold runs passed, in 709, 607 and 556 s. In the first, a probe's 10 ms of CPU time took at most 126 ms, and its `fsync` at most 172 ms.
+
+**Beside other work, at a load of up to 455,** a run took 1,609 s, and five tests failed:
+
+| Failure | Cause | Change |
+|---|---|---|
+| A task change in `control` | The task changed before the first start had connected, so the awaited line appeared only once | The test waits for that line first |
+| The gate's test saw a score of the previous run | A small step on the model's grid repeated a refused candidate, whose score the script had kept | The refused scores are deleted between the runs |
+| Three campaigns missed a liveness bound | Inferred: starvation. Their logs show pings over loopback timing out, and each step advancing, but in 3 to 10 s | None |

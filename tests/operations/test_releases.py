@@ -59,6 +59,10 @@ def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fle
             echo {score} >>"$path"
             head -n 1 "$path"
         """
+        # A small step can repeat a candidate that the previous run refused.
+        for path in fleet.control_directory.glob("score-*"):
+            if path.read_text().startswith("979"):
+                path.unlink()
         fleet.activate_task({"check.sh": script})
         fleet.settings["seed"] = score
         fleet.run_command("runs", "start", "--rounds", 3, "--settings", json.dumps(fleet.settings), "--wait")
