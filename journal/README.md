@@ -155,6 +155,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [promise-check-at-2000-sites](measurements/promise-check-at-2000-sites.md): The promises, checked at 2,000 sites
 - [promise-check-of-tasks-and-shards](measurements/promise-check-of-tasks-and-shards.md): The promises, checked on tasks, shards, history files and staged releases
 - [promise-check-of-the-archive](measurements/promise-check-of-the-archive.md): The promises, checked on the archive, standbys and segments
+- [promise-check-with-shards](measurements/promise-check-with-shards.md): The promises with 2,000 sites and shards
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
 - [races-in-operations-tests](measurements/races-in-operations-tests.md): Races in the operations tests
 - [races-in-other-tests](measurements/races-in-other-tests.md): Races in the tests outside `tests/operations`
