@@ -13,4 +13,5 @@ mod privacy;
 mod sampling;
 mod storage;
 mod unlike_plants;
+mod unlogged_combinations;
 mod upgrade;
