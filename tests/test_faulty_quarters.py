@@ -18,3 +18,8 @@ def select_portable_kernels(monkeypatch: pytest.MonkeyPatch) -> None:
 def test_shared_policy_beats_the_best_operator_beside_overheated_buildings(binary: Path, seed: int) -> None:
     result = run_case(binary, Case(12, seed, "buildings", "poor", "all"), round_count=3)
     assert result["score"] > result["best_operator"]
+
+
+def test_widely_exploring_blind_quarter_does_not_lead_the_policy_without_declared_roles(binary: Path) -> None:
+    result = run_case(binary, Case(12, 9501, "hard", "blind", "all"), round_count=12)
+    assert result["score"] > result["best_operator"]

@@ -9,9 +9,12 @@ use crate::statistics::compute_median;
 
 /// The variation of an action above which a site counts as a wide explorer, as a multiple of the median site's.
 const MAX_VARIATION_RATIO: f32 = 1.8;
+/// The factor on a wide explorer's weight and support. A wide log is near to every state and action, so it would outweigh
+/// the other sites even at their own.
+pub const WIDE_SITE_FACTOR: f32 = 0.01;
 /// The distances beyond the sites' mean logged actions at which the weights are compared, in the median site's
 /// standard deviation.
-const COMPARISON_DISTANCES: [f32; 8] = [0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.5, 4.0];
+const COMPARISON_DISTANCES: [f32; 9] = [0.0, 0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.5, 4.0];
 
 /// Returns how many of the voters count as a minority: a quarter of `active_site_count`, since the absent sites may all
 /// be honest. [`MIN_VOTER_COUNT`] other voters must remain. The result is 0 if that leaves a minority of less than a
@@ -148,7 +151,7 @@ mod tests {
             relevance: 1.0,
         };
         let votes = [create_vote(1.0, 3.0), create_vote(4.0, 1.0), create_vote(4.0, 1.0), create_vote(4.0, 1.0)];
-        assert_eq!(find_shared_range(&votes, &[true, false, false, false], 1), [0.5, 6.5]);
+        assert_eq!(find_shared_range(&votes, &[true, false, false, false], 1), [1.0, 6.5]);
         assert_eq!(find_shared_range(&votes, &[false; 4], 1), [f32::MIN, f32::MAX]);
     }
 }
