@@ -23,8 +23,8 @@ pub const MERGE_STATE_VERSION_4: Format = Format { version: 4, ..MERGE_STATE };
 pub const MERGE_STATE_VERSION_3: Format = Format { version: 3, ..MERGE_STATE };
 /// Lacks `MergeState::run` too.
 pub const MERGE_STATE_VERSION_2: Format = Format { version: 2, ..MERGE_STATE };
-pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 7 };
-pub const LEARNER_STATE: Format = Format { name: "learner state", version: 6 };
+pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 8 };
+pub const LEARNER_STATE: Format = Format { name: "learner state", version: 7 };
 
 /// The number of a map's entries that one thread encodes at a time.
 const CHUNK_ENTRY_COUNT: usize = 512;

@@ -8,9 +8,9 @@ use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Origin, OriginLimit, SiteConstraints};
-use crate::log_dates::LogDates;
 use crate::mixture::Mixture;
 use crate::normalization::{Normalization, Normalizations};
+use crate::reward_history::RewardHistory;
 use crate::training::{MEDIUM_WIDTHS, SMALL_WIDTHS, create_architecture};
 use crate::{Error, Settings, SiteMetrics, SiteProfile};
 
@@ -94,7 +94,7 @@ pub(crate) struct Summary {
     /// `None` if the task has no constraints.
     pub constraints: Option<SiteConstraints>,
     /// `None` from an agent of release 0.4.0.
-    pub dates: Option<LogDates>,
+    pub reward_history: Option<RewardHistory>,
 }
 
 /// The result of a round at one site. The critic may be large, so the coordinator leaves it in its tensor.
@@ -151,11 +151,11 @@ fn list_statistics_lengths(observation_count: usize, action_count: usize) -> [us
 
 impl Upload {
     pub fn to_tensors(&self, task: &Task) -> TensorMap<'static> {
-        let Summary { statistics, logged_states, visited_states, policy_value, metrics, constraints, dates } =
+        let Summary { statistics, logged_states, visited_states, policy_value, metrics, constraints, reward_history } =
             &self.summary;
         let Normalizations { observation, action } = &statistics.moments;
         let mut tensors = TensorMap::default();
-        dates.iter().for_each(|dates| dates.write_metadata(&mut tensors));
+        reward_history.iter().for_each(|reward_history| reward_history.write_metadata(&mut tensors));
         let networks =
             [("critic", &self.critic), ("behavior_critic", &self.behavior_critic), ("behavior", &self.behavior)];
         for (name, network) in networks.into_iter().chain(self.policy.iter().map(|policy| (POLICY_NAME, policy))) {
@@ -244,7 +244,7 @@ impl<'a> Upload<&'a Tensor<'a>> {
                 critic_loss: scalars[3],
             },
             constraints: has_origin.then(read_constraints).transpose()?,
-            dates: LogDates::from_metadata(tensors),
+            reward_history: RewardHistory::from_metadata(tensors),
         };
         let read_origin = || -> Result<_, Error> {
             Ok(Origin {

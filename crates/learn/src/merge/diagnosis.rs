@@ -9,9 +9,9 @@ use super::aggregation::MIN_VOTER_COUNT;
 use super::fleet::{pool_moments, pool_partial_r_squared, scale_moments};
 use super::identifiability::measure_identifiabilities;
 use super::trust::measure_trusts;
-use crate::log_dates::LogDates;
 use crate::normalization::Normalizations;
 use crate::profile::SizeScaling;
+use crate::reward_history::RewardHistory;
 use crate::roles::{complete_roles, list_causes};
 use crate::statistics::compute_median;
 use crate::upload::{LogStatistics, MIN_REWARD_CHANGE};
@@ -38,7 +38,7 @@ const MAX_GRADIENT_RATIO: f32 = 30.0;
 /// The floor of the typical site's gradient magnitude, in reward scales, so that a site that alone dithers is not
 /// inconsistent.
 const MIN_TYPICAL_GRADIENT: f32 = 0.1;
-/// The most sites that a change of the reward is compared with by its dates, which bounds the time in a large fleet.
+/// The most sites that a change of the reward is compared with by its age, which bounds the time in a large fleet.
 const MAX_DATED_PEER_COUNT: usize = 256;
 
 /// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
@@ -225,15 +225,15 @@ fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option
 /// show it, or that too few logs could show. `sites` begins with the statistics of `contributions`.
 fn diagnose_reward_changes(sites: &[&LogStatistics], contributions: &[Contribution]) -> Vec<Option<Diagnosis>> {
     let get_size = |site: usize| sites[site].reward_change.get_size();
-    let get_dates = |site: usize| -> Option<LogDates> { contributions.get(site)?.scores.summary.dates };
+    let get_history = |site: usize| contributions.get(site)?.scores.summary.reward_history;
     let find_threshold = |sizes: Vec<f32>| 2.0 * (MIN_REWARD_CHANGE + compute_median(sizes));
     let threshold = find_threshold((0..sites.len()).map(get_size).collect());
-    let find_comparable_size = |site: usize, other: usize| match get_dates(site).zip(get_dates(other)) {
-        Some((LogDates { reward_step: Some(interval), .. }, dates)) => {
-            dates.can_show_step(interval).then(|| get_size(other))
+    let find_comparable_size = |site: usize, other: usize| match get_history(site).zip(get_history(other)) {
+        Some((own @ RewardHistory { periods_since_step: Some(count), .. }, history)) => {
+            history.can_show_step(&own, count).then(|| get_size(other))
         }
-        Some((own_dates, dates)) => {
-            let length_ratio = own_dates.count_hours() as f32 / dates.count_hours() as f32;
+        Some((own, history)) => {
+            let length_ratio = own.get_period_length() / history.get_period_length();
             Some(get_size(other).max(length_ratio * sites[other].reward_change.drift.abs()))
         }
         None => Some(get_size(other)),

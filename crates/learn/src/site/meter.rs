@@ -1,48 +1,15 @@
 //! Checks a site's reward against its own history.
 
-use pessimist_task::Log;
-
 use super::sample::estimate_log_index;
 use super::training_set::TrainingSet;
-use crate::log_dates::GAIN_PERIOD_COUNT;
 use crate::random::Generator;
+use crate::reward_history::GAIN_PERIOD_COUNT;
 use crate::statistics::{MIN_R_SQUARED, compute_mean, compute_root_mean_square};
 use crate::training::{SMALL_WIDTHS, TrainingOptions, create_architecture, create_network, draw_runs, take_rows};
 use crate::upload::RewardChange;
 
 /// The learning rate of a period's gain, per row.
 const GAIN_LEARNING_RATE: f32 = 0.003;
-
-/// The start of each of a log's segments in microseconds, and its number of transitions, in the order of time.
-pub struct Timeline {
-    segments: Vec<(i64, usize)>,
-    step_seconds: f64,
-}
-
-impl Timeline {
-    pub fn from_log(log: &Log, step_seconds: f64) -> Self {
-        let segments = log.segments.iter();
-        let mut segments: Vec<_> =
-            segments.map(|segment| (segment.start_microseconds, segment.get_transition_rows().len())).collect();
-        segments.sort_unstable();
-        Self { segments, step_seconds }
-    }
-
-    /// Returns the hours since the Unix epoch by which the log had `fractions` of its transitions.
-    pub fn find_hours(&self, fractions: [f32; 2]) -> [i32; 2] {
-        let total_count: usize = self.segments.iter().map(|(_, count)| count).sum();
-        fractions.map(|fraction| {
-            let mut remaining_count = (f64::from(fraction) * total_count as f64) as usize;
-            let mut seconds = 0.0;
-            for &(start_microseconds, count) in &self.segments {
-                seconds = start_microseconds as f64 / 1e6 + remaining_count.min(count) as f64 * self.step_seconds;
-                let Some(rest @ 1..) = remaining_count.checked_sub(count) else { break };
-                remaining_count = rest;
-            }
-            (seconds / 3600.0).floor() as i32
-        })
-    }
-}
 
 /// Fits `reward = gain(period) * f(input)` over consecutive periods of the log, and describes the gains.
 ///
@@ -52,7 +19,7 @@ pub fn measure_reward_change(
     set: &TrainingSet,
     transition_count: usize,
     generator: &mut Generator,
-) -> (RewardChange, Option<[f32; 2]>) {
+) -> (RewardChange, Option<usize>) {
     let TrainingSet { order, dataset, features, residuals } = set;
     let transitions = &dataset.transitions;
     let column = transitions.columns.get_reward();
@@ -79,8 +46,8 @@ pub fn measure_reward_change(
 }
 
 /// Fits a line and a step at each index to `gains`, and returns the best fit's relative size if it explains most of
-/// their variance. The second result is the part of the log that contains a step, in fractions.
-fn describe_gains(gains: &[f32]) -> (RewardChange, Option<[f32; 2]>) {
+/// their variance. The second result is the number of gains after a step.
+fn describe_gains(gains: &[f32]) -> (RewardChange, Option<usize>) {
     let mean = compute_mean(gains.iter().copied());
     let variance = compute_mean(gains.iter().map(|gain| (gain - mean).powi(2)));
     let fit_shape = |get_value: &dyn Fn(usize) -> f32| {
@@ -95,7 +62,7 @@ fn describe_gains(gains: &[f32]) -> (RewardChange, Option<[f32; 2]>) {
     let fit_step = |start: usize| fit_shape(&|index| f32::from(index >= start));
     let fits = (1..gains.len()).map(|start| {
         let change = RewardChange { drift: 0.0, step: fit_step(start.clamp(2, gains.len() - 2)).1 };
-        (fit_step(start).0, (change, Some([-0.5, 0.5].map(|offset| (start as f32 + offset) / gains.len() as f32))))
+        (fit_step(start).0, (change, Some(gains.len() - start)))
     });
     let best = fits
         .chain([(explained_variance, (RewardChange { drift, step: 0.0 }, None))])

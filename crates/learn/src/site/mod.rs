@@ -29,7 +29,6 @@ use pessimist_task::disclosure::clip_selective_columns;
 use pessimist_task::{ActionLimits, Log, Segment, Task};
 
 use self::log_extent::LogExtent;
-use self::meter::Timeline;
 use self::pretraining::PretrainedNetworks;
 use self::run::{Run, RunState};
 use crate::encoding::LEARNER_STATE;
@@ -47,7 +46,6 @@ struct Site {
     log: Log,
     /// The number of transitions in the whole log.
     transition_count: usize,
-    timeline: Timeline,
     /// A sample of the pretraining period, and the time step at which that ends. A short log has none.
     pretraining_sample: Option<(Log, i64)>,
     /// The profile of the whole log.
@@ -118,7 +116,6 @@ impl SiteLearner {
                 settings: settings.clone(),
                 log: sample,
                 transition_count: log.count_transitions(),
-                timeline: Timeline::from_log(log, task.step_seconds),
                 pretraining_sample,
                 profile: SiteProfile::from_log(log),
             },

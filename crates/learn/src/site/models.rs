@@ -13,9 +13,9 @@ use super::pretraining::PretrainedNetworks;
 use super::saturation::{Saturation, apply_saturations};
 use super::training_set::{RowOrder, TrainingSet};
 use super::transitions::{Columns, Transitions};
-use crate::log_dates::LogDates;
 use crate::normalization::Normalizations;
 use crate::random::Generator;
+use crate::reward_history::RewardHistory;
 use crate::training::{LEARNING_RATE, TrainingOptions, create_network, take_columns};
 use crate::upload::{Architectures, RewardChange};
 
@@ -44,7 +44,7 @@ pub struct Models {
     pub dynamics: DynamicsModel,
     pub dataset: Dataset,
     pub reward_change: RewardChange,
-    pub dates: LogDates,
+    pub reward_history: RewardHistory,
 }
 
 /// Fits networks to one sample of a log.
@@ -159,12 +159,10 @@ pub fn fit_models(
     let mut dataset = dynamics.create_dataset(transitions);
     let mut set = TrainingSet::new(&dynamics, &dataset, order);
     let mut start = pretrained.map(|networks| networks.dynamics.clone());
-    let (reward_change, step_fractions) = measure_reward_change(&set, site.transition_count, fitter.generator);
-    let dates = LogDates {
-        log: site.timeline.find_hours([0.0, 1.0]),
-        reward_step: step_fractions
-            .filter(|_| reward_change.is_significant())
-            .map(|part| site.timeline.find_hours(part)),
+    let (reward_change, periods_since_step) = measure_reward_change(&set, site.transition_count, fitter.generator);
+    let reward_history = RewardHistory {
+        transition_count: site.transition_count,
+        periods_since_step: periods_since_step.filter(|_| reward_change.is_significant()),
     };
     // With a time input the model extrapolates from the newest season, so only a log that has changed gets one.
     if reward_change.is_significant() {
@@ -194,6 +192,6 @@ pub fn fit_models(
         dynamics,
         dataset,
         reward_change,
-        dates,
+        reward_history,
     }
 }

@@ -18,10 +18,10 @@ use super::saturation::Saturation;
 use super::transitions::{Columns, Transitions};
 use crate::composition::add_networks;
 use crate::context::Origin;
-use crate::log_dates::LogDates;
 use crate::merge::baselines;
 use crate::mixture::Mixture;
 use crate::normalization::Normalizations;
+use crate::reward_history::RewardHistory;
 use crate::roles::{complete_roles, measure_partial_r_squared};
 use crate::schedule::FINAL_CRITIC_FACTOR;
 use crate::statistics::compute_mean;
@@ -43,7 +43,7 @@ const POLICY_LAMBDA: f32 = 0.85;
 #[derive(Serialize, Deserialize)]
 pub struct RunState {
     pub statistics: LogStatistics,
-    dates: LogDates,
+    reward_history: RewardHistory,
     pub logged_states: Mixture,
     roles: Vec<Role>,
     pub behavior: Mlp,
@@ -91,7 +91,7 @@ impl Run {
             dynamics,
             dataset,
             reward_change,
-            dates,
+            reward_history,
         } = fit_models(site, &normalizations, &roles, pretrained.as_ref(), should_clone_policy);
         let action_variations = measure_action_variations(&behaviors, &moments.action);
         let columns = &dataset.transitions.columns;
@@ -104,7 +104,7 @@ impl Run {
                 partial_r_squared,
                 action_variations,
             },
-            dates,
+            reward_history,
             logged_states: Mixture::fit_states(&dataset.transitions.inputs, log.observation_count, generator),
             roles,
             behavior,
@@ -214,7 +214,7 @@ impl Run {
             summary: Summary {
                 constraints: self.origin.as_ref().map(|fitted| fitted.constraints.clone()),
                 statistics: state.statistics.clone(),
-                dates: Some(state.dates),
+                reward_history: Some(state.reward_history),
                 logged_states: state.logged_states.clone(),
                 visited_states: Mixture::fit_derived_states(
                     &targets.states,

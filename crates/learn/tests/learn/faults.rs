@@ -425,12 +425,27 @@ fn a_shared_price_change_flags_no_log_of_another_length() {
         let logs: Vec<_> = (0..).zip(row_counts).map(create_log).collect();
         let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
         assert_eq!(list_faults(&fleet.run_rounds(1, |_, _| ())), [], "row_counts {row_counts:?}");
-        // An agent of release 0.4.0 uploads no dates.
+        // An agent of release 0.4.0 uploads no history.
         let faults = list_faults(&fleet.run_rounds(1, |_, upload| upload.metadata.clear()));
-        assert!(matches!(faults[..], [(0, _)]), "{faults:?} without dates, with row_counts {row_counts:?}");
+        assert!(matches!(faults[..], [(0, _)]), "{faults:?} without the history, with row_counts {row_counts:?}");
     };
     check_fleet([2000, 24_000, 24_000, 24_000], |row| if row < 23_600 { 1.0 } else { 1.5 });
     check_fleet([24_000, 8000, 8000, 8000], |row| 1.0 + row as f32 / 8000.0);
+}
+
+/// See `journal/bugs/fixed/learner/bug-recent-meter-step-not-flagged.md`.
+#[test]
+fn a_recent_step_of_one_meter_is_flagged_among_slightly_longer_or_shorter_logs() {
+    for row_count in [2800, 3400] {
+        let mut logs: Vec<_> =
+            (0..4).map(|seed| generate_log(seed, if seed == 0 { 3200 } else { row_count }, 5.0, 1.0)).collect();
+        logs[0].rewards[3000..].iter_mut().for_each(|reward| *reward *= 2.0);
+        logs[1..]
+            .iter_mut()
+            .for_each(|log| log.segments[0].start_microseconds = (3100 - row_count as i64) * 60_000_000);
+        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(1, |_, _| ());
+        assert_eq!(list_faults(&candidate), [(0, Diagnosis::StepChange)], "row_count {row_count}");
+    }
 }
 
 /// See `journal/bugs/open/bug-best-quarter-far-from-the-others.md`.
