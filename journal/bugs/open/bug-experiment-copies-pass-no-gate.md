@@ -10,3 +10,5 @@ the version with the previous number. Each repeats a model that was published be
 **Next step.** Give experiments their own chain, with a second mark at the sites.
 
 **Expected failure.** `no_version_around_an_experiment_scores_over_2_percent_below_the_one_before`.
+
+**Reviewed again, with no attempt.** After an experiment that reached 200, the next number must score 196, and production's 109 cannot. So one sequence of numbers keeps P5 only if production continues from the experiment.

@@ -109,6 +109,7 @@ Replacing the shared range by a cap on each site's standard deviation took one o
 
 ## Still open
 
+- On `hard`, [a lower weight for wide explorers](../../decisions/learner/wide-explorers.md) leaves one of three new fleets at -20, and with three of 12 sites absent, one at -1919.
 - Faulty sites with skilled operators and ordinary exploration have no wide minority. With the simulator's exploration changed to that, six fleets scored -149 to 46 without a dispute.
   The new dispute repaired the worst, but one at -49 stayed below its limit. That was not measured again. A dispute also needs an overshoot, which the fleet check can release.
 - Where no honest site's log shows the loss, the uploads equal those of an honest fleet whose best operators are that quarter, so no rule beats the best operator in both.

@@ -62,7 +62,7 @@ The scenario `growth` had never run on `field` and `buildings`, whose logs have 
 | `field`, absence, 9103 (held out) | 0.9% | 22.3%, 20.7% | 23.0%, 20.9% |
 | `buildings`, absence, 9103 (held out) | 0.6% | **-11.5%**, 0.0% | **-10.9%**, 0.0% |
 
-The large misses that remain are in [the file without a context](../../bugs/open/bug-shared-policy-on-unlike-plants.md#further-fleets). Fleets of 12 and 24 sites have not run.
+The large misses that remain are in [the file without a context](../../bugs/open/bug-shared-policy-on-unlike-plants.md#further-fleets). Fleets of 12 sites have [their own table](../../measurements/faulty-quarters.md#consecutive-nights).
 
 ## First nights against 0.4.0
 
