@@ -137,6 +137,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [tensor-and-policy-files](decisions/learner/tensor-and-policy-files.md): Tensor and policy files
 - [trust-and-constants](decisions/learner/trust-and-constants.md): Trust, vetoes, and a policy that does not memorize plants
 - [wide-critics](decisions/learner/wide-critics.md): Evaluating 120 critics of 20 MB
+- [wide-explorers](decisions/learner/wide-explorers.md): The weight of a quarter that explores widely
 
 ## Measurements
 
@@ -144,6 +145,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [build-time](measurements/build-time.md): Build time
 - [check-of-the-crate-borders](measurements/check-of-the-crate-borders.md): The new crate borders and the shorter manual, checked on the binary
 - [ci-time](measurements/ci-time.md): The time of CI
+- [faulty-quarters](measurements/faulty-quarters.md): First nights with a faulty quarter, and consecutive nights of 12 sites
 - [figures-of-0-4-0](measurements/figures-of-0-4-0.md): The figures of 0.4.0
 - [figures-of-earlier-builds](measurements/figures-of-earlier-builds.md): Figures of earlier builds
 - [first-round](measurements/first-round.md): Where the first round of 120 sites goes
@@ -205,6 +207,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
+- [unlogged-combinations](bugs/open/bug-unlogged-combinations.md): The policy enters combinations that no site has logged
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants may save less over a year than with release 0.3.0 (open)
 
 ## Fixed bugs: cluster
@@ -1117,6 +1120,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
 - [price-change-before-most-logs](bugs/fixed/learner/bug-price-change-before-most-logs.md): A shared price change flagged a log that covers other dates
 - [quarter-with-shifted-curve](bugs/fixed/learner/bug-quarter-with-shifted-curve.md): A quarter whose heating curve is 5 K off ruined the shared policy
+- [recent-meter-step-not-flagged](bugs/fixed/learner/bug-recent-meter-step-not-flagged.md): A recent meter step was not flagged among slightly longer logs
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [reversed-quarter-hides-reward-effect](bugs/fixed/learner/bug-reversed-quarter-hides-reward-effect.md): Reversed meters at a quarter of unlike plants ended every plant's saving
@@ -1130,3 +1134,4 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-plant-flagged-wrong-unit](bugs/fixed/learner/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeded was flagged as `wrong_unit`
 - [undone-policy-keeps-running](bugs/fixed/learner/bug-undone-policy-keeps-running.md): A withdrawn or rolled-back policy kept running
 - [upgraded-fleet-keeps-old-policy](bugs/fixed/learner/bug-upgraded-fleet-keeps-old-policy.md): An upgraded fleet kept its old release, and saved less
+- [wide-explorers-outweigh-the-others](bugs/fixed/learner/bug-wide-explorers-outweigh-the-others.md): A widely exploring quarter outweighed the other sites at their own setpoints

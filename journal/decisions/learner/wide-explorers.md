@@ -22,6 +22,6 @@ Cells are single nights of 12 sites, from `benchmarks.faulty_quarters` and `benc
 `mill` and `crane` scored 55 and 73 under each of the options that ran on them. The guards against shifted setpoints added nothing to a weight of 0.03. The shift alone is the smallest change, but it costs honest explorers the most.
 
 **On new seeds,** 9511 to 9513, the blind `hard` fleets score -20, 6 and 3, and one of 120 sites 32. With three of 12 absent, which leaves a third faulty, they score **-1919**, 10 and 12.
-The first of those scored -191 before, so the worst case of such a fleet has become worse. [The measurement](../../measurements/faulty-quarters.md) has the other fleets.
+The first of those scored -191 before, so the worst case of such a fleet has become worse. In a night of six rounds it runs away under the earlier rules too, to -2822. The probable cause is that the shared range allows for only two faulty sites among nine. [The measurement](../../measurements/faulty-quarters.md) has the other fleets.
 
 **Cost.** An honest quarter that explores widely counts for less where other sites have data. Three clean `hard` fleets went from 39, 2 and 36 to 35, 2 and 36. Policies with origins are unchanged.
