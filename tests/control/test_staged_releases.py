@@ -172,3 +172,22 @@ async def test_candidate_whose_every_attempt_ends_in_a_fallback_is_rolled_back(a
             await site.publish_values()
         await wait_for(lambda: get_status(alliance)["candidate"] is None, "the rollback")
     assert "has ended each recent attempt" in get_status(alliance)["last_change"]["description"]
+
+
+async def test_unreadable_constraint_within_its_allowance_rolls_back_no_candidate(alliance):
+    await wait_for_release(alliance, PILOT, 1)
+    plant = alliance.plants[PILOT]
+    alliance.run_command("releases", "configure", "--first", "pilot", "--promote-after", "300d")
+    async with ControlledPlant(alliance.binary, alliance.root / PILOT, plant, OpcUaServer) as site:
+        site.poll_seconds = 0.02
+        site.start_control()
+        await site.advance_until_active()
+        for step_index in range(1, 241):
+            await site.wait_for_poll()
+            plant.advance_step(site.outputs["write_setpoint"] if site.outputs["write_active"] else None)
+            if step_index % 20 == 0:
+                plant.values["flow"] = float("nan")
+            await site.publish_values()
+        await site.stop_control()
+    alliance.wait_for_health(PILOT, "mode", lambda mode: mode != "control")
+    assert get_status(alliance)["candidate"] is not None, get_status(alliance)["last_change"]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_supervisor::{Advisor, FALLBACK_STEP_COUNT};
+use pessimist_supervisor::{Advisor, FALLBACK_STEP_COUNT, LatestStep};
 use pessimist_types::{CandidateUsage, PlantMode, Release, ViolationRise};
 use serde::{Deserialize, Serialize};
 
@@ -18,21 +18,24 @@ use crate::warning_limiter::WarningLimiter;
 const ACTING_MODES: [PlantMode; 2] = [PlantMode::Control, PlantMode::Advice];
 /// The consecutive short attempts that raise an alarm. The fallbacks after them keep the loss below every budget.
 const MAX_SHORT_ATTEMPT_COUNT: usize = 8;
-const SHORT_ATTEMPTS_ALARM: &str = "a sudden loss or a violation has ended each recent attempt to use the candidate";
+const SHORT_ATTEMPTS_ALARM: &str = "a sudden loss has ended each recent attempt to use the candidate";
 
-/// An attempt is the steps with setpoints between two fallbacks of one series. It is short if a fallback lasts longer.
+/// An attempt is the steps with setpoints between two sudden losses of one series. It is short if a fallback lasts
+/// longer. Violated and unreadable constraints end no attempt, since their own allowances are charged in full.
 #[derive(Default)]
 struct Attempts {
     step_count: usize,
     short_count: usize,
+    /// The latest step that `step_count` includes. A feed may have several rows in it.
+    counted_index: Option<i64>,
 }
 
 impl Attempts {
-    fn add_step(&mut self, has_setpoints: bool, is_fallback: bool) {
-        if is_fallback {
+    fn add_step(&mut self, has_setpoints: bool, step: LatestStep) {
+        if step.has_loss_fallback {
             self.short_count += usize::from((1..FALLBACK_STEP_COUNT).contains(&std::mem::take(&mut self.step_count)));
-        } else if has_setpoints {
-            self.step_count += 1;
+        } else if has_setpoints && self.counted_index.replace(step.index) != Some(step.index) {
+            self.step_count += step.covered_step_count;
             if self.step_count >= FALLBACK_STEP_COUNT {
                 self.short_count = 0;
             }
@@ -82,8 +85,8 @@ impl UsageRecorder {
     /// Follows each decision of `advisor`. The previous step had its setpoints in force for `control_seconds`.
     pub fn record_step(&mut self, advisor: &Advisor, has_setpoints: bool, control_seconds: f64) {
         let pause_reason = || advisor.get_supervisor_state().get_pause_reason();
-        let fallback = advisor.get_supervisor_state().get_latest_fallback();
-        if let Err(error) = self.update_record(pause_reason, fallback, has_setpoints, control_seconds) {
+        let step = advisor.get_supervisor_state().get_latest_step();
+        if let Err(error) = self.update_record(pause_reason, step, has_setpoints, control_seconds) {
             self.warnings.log_warning(error.context("cannot record the use of the candidate"));
         }
     }
@@ -91,7 +94,7 @@ impl UsageRecorder {
     fn update_record(
         &mut self,
         get_pause_reason: impl Fn() -> Option<&'static str>,
-        fallback: Option<(&str, bool)>,
+        step: Option<LatestStep>,
         has_setpoints: bool,
         control_seconds: f64,
     ) -> Result<()> {
@@ -119,9 +122,9 @@ impl UsageRecorder {
         if !record.has_earlier_pause && record.spent_budget.is_none() {
             record.spent_budget = pause_reason.map(String::from);
         }
-        if let Some((series, is_fallback)) = fallback {
-            let attempts = self.attempts.entry(series.into()).or_default();
-            attempts.add_step(has_setpoints, is_fallback);
+        if let Some(step) = step {
+            let attempts = self.attempts.entry(step.series.into()).or_default();
+            attempts.add_step(has_setpoints, step);
             if attempts.short_count >= MAX_SHORT_ATTEMPT_COUNT {
                 record.spent_budget.get_or_insert_with(|| SHORT_ATTEMPTS_ALARM.into());
             }
@@ -194,14 +197,29 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let policy_path = directory.path().join("policy.onnx");
             let (mut recorder, mut has_alarm) = (UsageRecorder::new(&policy_path, PlantMode::Control), false);
+            let mut index = 0;
             for &(number, series, step_count) in &attempts {
                 let latest = install_candidate(directory.path(), number, None);
                 for is_fallback in (0..step_count + 2).map(|index| index >= step_count) {
-                    recorder.update_record(|| None, Some((series, is_fallback)), !is_fallback, 300.0).unwrap();
+                    index += 1;
+                    let step = LatestStep { series, index, covered_step_count: 1, has_loss_fallback: is_fallback };
+                    recorder.update_record(|| None, Some(step), !is_fallback, 300.0).unwrap();
                 }
                 has_alarm = read_candidate_usage(&policy_path, &latest).unwrap().unwrap().alarm.is_some();
             }
             assert_eq!(has_alarm, expected, "{attempts:?}");
+        }
+    }
+
+    #[test]
+    fn the_length_of_an_attempt_is_in_steps_at_any_row_rate() {
+        // The steps of an attempt's rows, the steps that each covers, and the expected short attempts.
+        for (indexes, covered_step_count, expected) in [(&[0; 15][..], 1, 1), (&[0, 6], 6, 0), (&[0], 6, 1)] {
+            let mut attempts = Attempts::default();
+            let step = LatestStep { series: "", index: 20, covered_step_count, has_loss_fallback: false };
+            indexes.iter().for_each(|&index| attempts.add_step(true, LatestStep { index, ..step }));
+            attempts.add_step(false, LatestStep { has_loss_fallback: true, ..step });
+            assert_eq!(attempts.short_count, expected, "{indexes:?}");
         }
     }
 

@@ -42,5 +42,5 @@ pub use savings::{
     TrialAssignments, TrialSource, ViolationChange, ViolationRates, is_violation_rise,
 };
 pub use site_model::{AdviceHistory, fit_site_model};
-pub use state::{SupervisorState, read_pause_reason};
+pub use state::{LatestStep, SupervisorState, read_pause_reason};
 pub use trial::{OwnRows, Schedule, TrialConfig, TrialState};

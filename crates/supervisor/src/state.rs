@@ -24,6 +24,16 @@ pub(crate) struct Record {
     pub events: Vec<Event>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct LatestStep<'a> {
+    pub series: &'a str,
+    pub index: i64,
+    /// The steps for which a row stands, which are several in a sparse feed.
+    pub covered_step_count: usize,
+    /// Whether a sudden loss keeps the policy from acting.
+    pub has_loss_fallback: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SupervisorState {
     #[serde(rename = "terms")]
@@ -176,10 +186,14 @@ impl SupervisorState {
         self.series.iter().filter(is_active).find_map(|(_, accounts)| accounts.get_pause_reason(&self.parameters))
     }
 
-    /// Returns the series of the latest step, and whether a violation or a sudden loss keeps the policy from acting there.
-    pub fn get_latest_fallback(&self) -> Option<(&str, bool)> {
-        let (name, accounts) = self.series.get_key_value(self.latest_series.as_ref()?)?;
-        Some((name, accounts.check_fallback().is_err()))
+    pub fn get_latest_step(&self) -> Option<LatestStep<'_>> {
+        let (series, accounts) = self.series.get_key_value(self.latest_series.as_ref()?)?;
+        Some(LatestStep {
+            series,
+            index: accounts.step_index?,
+            covered_step_count: accounts.count_covered_steps(),
+            has_loss_fallback: accounts.has_loss_fallback(),
+        })
     }
 
     /// Adds what only `other`, an earlier reading of the journal's path, has recorded.

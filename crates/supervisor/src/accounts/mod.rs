@@ -25,6 +25,7 @@ use crate::trial::TrialState;
 
 /// The plant's own controller keeps control for this many steps after a violated constraint or a sudden loss.
 pub const FALLBACK_STEP_COUNT: usize = 12;
+const SUDDEN_LOSS_CAUSE: &str = "the reward fell far below its prediction";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -241,7 +242,7 @@ impl Accounts {
                 self.allowances.refill_step(parameters, Allowance::UnknownReward);
                 self.gaps.add_step(parameters, true, reward.was_advised, !reward.is_charged);
                 if self.loss.add_step(parameters, step_index - 1 - reward.later_step_count as i64, reward) {
-                    self.start_fallback("the reward fell far below its prediction".into(), FALLBACK_STEP_COUNT, true);
+                    self.start_fallback(SUDDEN_LOSS_CAUSE.into(), FALLBACK_STEP_COUNT, true);
                 }
             }
             &Event::UnknownReward { was_advised } => {
@@ -308,6 +309,10 @@ impl Accounts {
     pub fn get_pause_reason(&self, parameters: &AccountParameters) -> Option<&'static str> {
         let reason = self.allowances.get_pause_reason(parameters).or(self.gaps.get_pause_reason(parameters));
         reason.or(self.loss.is_exhausted().then_some("the loss budget is spent"))
+    }
+
+    pub fn has_loss_fallback(&self) -> bool {
+        self.fallback_step_count > 0 && self.fallback_cause == SUDDEN_LOSS_CAUSE
     }
 
     pub fn check_fallback(&self) -> Result<(), Fallback> {

@@ -6,7 +6,7 @@
 
 **Cause.** Only an exhausted budget or more violations raised an alarm. The fallback after each sudden loss kept the budget from being spent.
 
-**Fix.** Eight attempts in a row in one series, each of which a fallback ends within 12 steps, raise an alarm. A single wrong reading or a new price ends only the attempts around it.
+**Fix.** Eight attempts in a row in one series, each of which a sudden loss ends within 12 steps, raise an alarm. A single wrong reading or a new price ends only the attempts around it.
 
 **Tests.** `test_candidate_whose_every_attempt_ends_in_a_fallback_is_rolled_back`, and `only_consecutive_short_attempts_of_one_candidate_in_one_series_raise_an_alarm`.
 
