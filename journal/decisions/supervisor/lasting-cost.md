@@ -10,8 +10,8 @@ The smoother's filter also whitens two moving averages of the advised time, of 0
 
 | Standard score | Effect |
 |---|---|
-| Over 2, for a cost above the measured gain | The own controller gets six blocks in a row, in every twelve. Fouling fades in them, and a price stays |
-| Over 3 | `savings` gives no figure |
+| Over 2, for a cost above the measured gain. It rises to 3 for gains from 20 to 30% | The own controller gets six blocks in a row, in every twelve. Fouling fades in them, and a price stays |
+| Over 3 | `savings` gives no figure, until the score is below 2 |
 | Over 4 | Each advised hour is charged the whole cost that it will cause. Otherwise the tail during a pause would be free |
 
 Below a score of 2 nothing changes.
@@ -30,6 +30,18 @@ The plant of `tests/plant/lasting_costs.rs`, for 70 days on tuning seeds. Advice
 
 The table predates the condition on the gain. Without it, one of 24 plants of the year benchmark spent 43 days in long blocks for a suspected cost below its saving, and saved 7.2% instead of 8.9%.
 On a new seed, [48 plants save 6.35% instead of 6.39%](../../measurements/year-without-constraints.md).
+
+A long block forgoes the gain, so [false ones](../../bugs/fixed/supervisor/bug-daily-price-starts-long-blocks.md) cost most where advice saves most. These options were compared on tuning seeds.
+"Effect" takes the gain from the smoother's state, if that exceeds the moving average. The first column has a saving of 33%, no lasting cost, and a daily price with a deviation of 25%.
+
+| Long blocks begin | Their days in 60 (12 seeds) | Loss: saving 6%, fouling 18%, load 2% (12 seeds) | Loss: saving 20%, fouling 35%, load 5% (8 seeds) |
+|---|---|---|---|
+| From a score of 2 | 3.0 | 2.9 | 4.6 |
+| The same, with the effect | 3.0 | 2.9 | 4.7 |
+| If the cost exceeds the gain by a standard error, with the effect | 0.7 | 3.1, and one plant's cost is never found | not run |
+| From a score of 20 times the gain, within 2 to 3, with the effect | 0.9 | 2.9 | 6.6 |
+| From 12 times the gain, without the effect | 2.7 | not run | 4.6 |
+| **From 10 times the gain, with the effect** | 1.3 | not run; the score stays 2 | 4.7 |
 
 ## Wrong guesses
 

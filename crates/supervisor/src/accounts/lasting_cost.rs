@@ -36,6 +36,10 @@ const TEST_BLOCK_COUNT: f64 = 6.0;
 pub(super) struct LastingCost {
     fraction: f64,
     score: f64,
+    /// Whether `score` has exceeded [`MIN_PROBABLE_SCORE`] since it was last below [`MIN_SUSPECTED_SCORE`]. Without this
+    /// hysteresis, noise would turn a saving's figure on and off.
+    #[serde(default)]
+    was_probable: bool,
 }
 
 impl LastingCost {
@@ -44,7 +48,7 @@ impl LastingCost {
     }
 
     pub fn get_probable_fraction(self) -> Option<f64> {
-        self.get_fraction(MIN_PROBABLE_SCORE)
+        self.get_fraction(if self.was_probable { MIN_SUSPECTED_SCORE } else { MIN_PROBABLE_SCORE })
     }
 
     pub fn get_charged_fraction(self) -> f64 {
@@ -61,10 +65,13 @@ pub(super) struct LastingCostTest {
 }
 
 impl LastingCostTest {
-    /// A cost below the measured relative `gain` harms nobody, and is not worth a test.
+    /// A cost below the measured relative `gain` harms nobody, and is not worth a test. A test forgoes that gain, so
+    /// a larger one needs a higher score.
     pub fn advance_time(&mut self, block_count: f64, cost: LastingCost, gain: f64) {
+        const GAIN_PER_SCORE: f64 = 0.1;
         self.remaining_block_count = (self.remaining_block_count - block_count).max(0.0);
-        if self.remaining_block_count == 0.0 && cost.get_fraction(MIN_SUSPECTED_SCORE) > Some(gain) {
+        let min_score = (gain / GAIN_PER_SCORE).clamp(MIN_SUSPECTED_SCORE, MIN_PROBABLE_SCORE);
+        if self.remaining_block_count == 0.0 && cost.get_fraction(min_score) > Some(gain) {
             self.remaining_block_count = 2.0 * TEST_BLOCK_COUNT;
         }
     }
@@ -88,12 +95,29 @@ impl LastingCostEvidence {
         }
     }
 
-    pub fn estimate_cost(&self) -> LastingCost {
+    pub fn estimate_cost(&self, earlier: LastingCost) -> LastingCost {
         let [[fast_square, cross, fast_sum], [_, slow_square, slow_sum]] = self.0;
         let prior_precision = PRIOR_DEVIATION.powi(-2);
         let overlap = cross / (fast_square + prior_precision);
         let precision = slow_square + prior_precision - overlap * cross;
         let cost = (slow_sum - overlap * fast_sum) / precision;
-        LastingCost { fraction: cost, score: cost * precision.max(0.0).sqrt() }
+        let was_probable = earlier.get_probable_fraction().is_some();
+        LastingCost { fraction: cost, score: cost * precision.max(0.0).sqrt(), was_probable }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_probable_cost_remains_until_it_is_no_longer_suspected() {
+        let mut cost = LastingCost::default();
+        for (score, expected) in [(2.9, false), (3.5, true), (2.9, true), (2.1, true), (1.9, false), (2.9, false)] {
+            // The precision is 100.
+            let evidence = LastingCostEvidence([[0.0; 3], [0.0, 100.0 - PRIOR_DEVIATION.powi(-2), 10.0 * score]]);
+            cost = evidence.estimate_cost(cost);
+            assert_eq!(cost.get_probable_fraction().is_some(), expected, "{score}");
+        }
     }
 }

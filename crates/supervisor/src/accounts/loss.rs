@@ -193,8 +193,9 @@ impl LossAccount {
         if is_due && reward.later_step_count == 0 {
             self.complete_sample(parameters, step_index);
         }
-        let (block_count, gain) = (hours / parameters.get_block_hours(), -self.measured.recent_loss);
-        self.lasting_cost_test.advance_time(block_count, self.smoother.lasting_cost, gain);
+        // `recent_loss` starts at 0, and includes a charged lasting cost, so it can understate the immediate gain.
+        let gain = -self.measured.recent_loss.min(self.smoother.baseline[smoother::EFFECT]);
+        self.lasting_cost_test.advance_time(hours / parameters.get_block_hours(), self.smoother.lasting_cost, gain);
         self.is_loss_suspected |= is_charged && self.debts.exceeds_capacity(1.0);
         is_alarm
     }

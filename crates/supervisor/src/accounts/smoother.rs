@@ -296,7 +296,8 @@ impl Smoother {
         for (sample, update) in self.samples.iter().zip(updates) {
             sample.update_evidence((update, self.lasting_cost.get_charged_fraction()), &mut means, &mut evidence);
         }
-        let earlier_cost = std::mem::replace(&mut self.lasting_cost, evidence.estimate_cost());
+        let earlier_cost = self.lasting_cost;
+        self.lasting_cost = evidence.estimate_cost(earlier_cost);
         let change = self.lasting_cost.get_charged_fraction() - earlier_cost.get_charged_fraction();
         add_scaled(&mut self.mean, &self.exposure_means[SLOW], -change);
     }

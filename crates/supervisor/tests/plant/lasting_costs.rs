@@ -21,6 +21,8 @@ struct Scenario {
     noise: f64,
     /// The unlogged price from the second day of advice on.
     price: f64,
+    /// The standard deviation of the logarithm of a further factor of the price, which is drawn daily.
+    daily_price_deviation: f64,
 }
 
 #[derive(Debug)]
@@ -29,6 +31,8 @@ struct Outcome {
     loss: f64,
     max_fortnight_loss: f64,
     paused_fraction: f64,
+    /// The days in baseline blocks beyond the schedule.
+    extra_baseline_days: f64,
     /// The measured saving in percent.
     measurement: Result<f64, MeasurementError>,
 }
@@ -52,8 +56,13 @@ fn run_scenario(seed: u64, scenario: Scenario, day_count: usize) -> Outcome {
     let mut advisor = open_advisor(&plant.reader, None, policy_path).unwrap();
 
     let (mut lagged_share, mut extra_costs, mut losses, mut paused_count) = (0.0, vec![0.0], vec![0.0], 0);
+    let (mut price_rng, mut daily_factor, mut extra_baseline_count) = (StdRng::seed_from_u64(!seed), 1.0, 0);
     for step_index in 0..day_count * STEPS_PER_DAY {
-        plant.price = if step_index < STEPS_PER_DAY { 1.0 } else { scenario.price };
+        if step_index % STEPS_PER_DAY == 0 {
+            let score: f64 = (0..3).map(|_| price_rng.random_range(-1.0..1.0)).sum();
+            daily_factor = (scenario.daily_price_deviation * score).exp();
+        }
+        plant.price = daily_factor * if step_index < STEPS_PER_DAY { 1.0 } else { scenario.price };
         let previous_cost = (step_cost * extra_costs[step_index]) as f32;
         let decision = &plant.run_steps(1, |row| {
             let (previous_reward, settled_rewards) = (row.previous_reward - previous_cost, Vec::new());
@@ -62,9 +71,10 @@ fn run_scenario(seed: u64, scenario: Scenario, day_count: usize) -> Outcome {
         let share = f64::from(decision.reason.is_none());
         lagged_share += (share - lagged_share) / (12.0 * scenario.lag_hours);
         let loss = scenario.lasting_cost * lagged_share - scenario.saving * share;
-        extra_costs.push(loss + draw_load());
+        extra_costs.push(daily_factor * loss + draw_load());
         losses.push(losses[step_index] + loss / STEPS_PER_DAY as f64);
         paused_count += usize::from(decision.reason.as_deref() == Some("the loss budget is spent"));
+        extra_baseline_count += usize::from(decision.reason.iter().any(|text| text.contains("until its cost is")));
     }
 
     let mut log = plant.import_log();
@@ -80,11 +90,13 @@ fn run_scenario(seed: u64, scenario: Scenario, day_count: usize) -> Outcome {
         loss: losses[losses.len() - 1] / day_count as f64,
         max_fortnight_loss: fortnights.map(|(start, end)| (end - start) / 14.0).fold(0.0, f64::max),
         paused_fraction: paused_count as f64 / (day_count * STEPS_PER_DAY) as f64,
+        extra_baseline_days: extra_baseline_count as f64 / STEPS_PER_DAY as f64,
         measurement: estimator.map(|estimator| estimator.measure_trial().unwrap().percent.mean),
     }
 }
 
-const FOULING: Scenario = Scenario { saving: 0.06, lasting_cost: 0.18, lag_hours: 48.0, noise: 0.02, price: 1.0 };
+const FOULING: Scenario =
+    Scenario { saving: 0.06, lasting_cost: 0.18, lag_hours: 48.0, noise: 0.02, price: 1.0, daily_price_deviation: 0.0 };
 
 /// Without a pause, the plant loses 10%, and the difference between the blocks shows a saving of 3%.
 #[test]
@@ -103,6 +115,19 @@ fn a_higher_price_or_stored_heat_is_no_lasting_cost() {
         let is_blamed = matches!(outcome.measurement, Err(MeasurementError::LastingCost(_)));
         assert!(outcome.loss < -0.045 && outcome.paused_fraction < 0.01 && !is_blamed, "{scenario:?}: {outcome:?}");
     }
+}
+
+#[test]
+fn a_daily_price_starts_few_long_baseline_blocks() {
+    let scenario = Scenario { saving: 0.33, lasting_cost: 0.0, daily_price_deviation: 0.25, ..FOULING };
+    let days: Vec<_> = (4..10).map(|seed| run_scenario(seed, scenario, 60).extra_baseline_days).collect();
+    assert!(days.iter().sum::<f64>() < 2.0 * days.len() as f64, "{days:?}");
+}
+
+#[test]
+fn a_known_lasting_cost_below_the_saving_starts_few_long_baseline_blocks() {
+    let outcome = run_scenario(1, Scenario { saving: 0.33, lasting_cost: 0.25, ..FOULING }, 90);
+    assert!(outcome.extra_baseline_days < 10.0 && outcome.measurement.is_err(), "{outcome:?}");
 }
 
 /// See `journal/bugs/open/bug-noise-hides-lasting-cost.md`.
