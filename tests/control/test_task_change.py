@@ -55,3 +55,22 @@ async def test_a_task_change_applies_no_edited_mode(alliance, tmp_path):
         task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
         await site.wait_until(lambda: site.read_output().count("waiting for the next step") >= 2, "the second start")
         assert not site.write_counts
+
+
+async def test_a_task_change_accepts_no_truncated_config(alliance, tmp_path):
+    def is_restarted():
+        return site.read_output().count(" started") >= 2
+
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        format_config = site.format_config
+        site.format_config = lambda *arguments: format_config(*arguments) + "\n[limits.pump_capacity]\nmax = 1.1\n"
+        site.start_control()
+        await site.wait_for_output("waiting for the next step")
+        config_path, task_path = tmp_path / "control.toml", tmp_path / "data/released/task.toml"
+        config = config_path.read_text()
+        config_path.write_text(config.removesuffix("max = 1.1\n"))
+        task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
+        await site.wait_until(lambda: "until this is corrected" in site.read_output() or is_restarted(), "the change")
+        assert not is_restarted() and "the end of the file is missing" in site.read_output()
+        config_path.write_text(config)
+        await site.wait_until(is_restarted, "the second start")

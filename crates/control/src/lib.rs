@@ -30,6 +30,7 @@ use anyhow::{bail, ensure};
 pub use controller::ControlInputs;
 pub use feed::{DecisionSink, FeedOptions, FeedSession, PlantFiles, SharedAdvisor};
 pub use file_watcher::FileWatcher;
+pub use limits_watcher::LimitsWatcher;
 use pessimist_site_store::{PolicyStore, SiteConfig};
 use service_lock::{DirectoryReplaced, ServiceLock};
 use tokio_util::sync::CancellationToken;

@@ -11,6 +11,7 @@ use pessimist_task::{Task, read_text_file};
 
 use pessimist_site_store::SiteConfig;
 
+#[derive(Clone)]
 pub struct LimitsWatcher {
     /// `None` without a config, and for a pipe, which can be read only once.
     path: Option<PathBuf>,
@@ -96,15 +97,33 @@ impl LimitsWatcher {
         let edited_site = SiteConfig { format, ..self.site.clone() };
         let [format, edited_format] = [&self.site, &edited_site].map(|site| site.get_plant().select_format(&self.task));
         ensure!(format == edited_format, "[format], which gives their units, has changed too; restart this process");
-        ensure!(
-            !self.is_possibly_truncated(text, &limits),
-            "the end of the file is missing: it lacks its final line break, or its last limit was deleted, which needs a restart; [limits] now has {:?}",
-            limits.0.keys()
-        );
+        self.check_complete(text, &limits)?;
         let site = SiteConfig { limits, ..self.site.clone() };
         let result = apply_limits(&site)?;
         self.site = site;
         Ok(Some(result))
+    }
+
+    /// Returns the watcher for `site`, which was loaded again for `task`, unless a truncated file has changed a limit
+    /// that `task` still has.
+    pub fn create_successor(&self, site: &SiteConfig, task: &Task) -> anyhow::Result<Self> {
+        let action_names = task.actions.iter().flat_map(|action| [&action.name].into_iter().chain(&action.setpoint));
+        let names: Vec<_> = action_names.chain(task.constraints.iter().map(|constraint| &constraint.name)).collect();
+        let (mut earlier, successor) = (self.clone(), Self::new(self.path.as_deref(), site, task));
+        earlier.site.limits.0.retain(|name, _| names.contains(&name));
+        if earlier.site.limits.0.iter().any(|(name, entry)| site.limits.0.get(name) != Some(entry)) {
+            earlier.check_complete(&successor.complete_text, &site.limits)?;
+        }
+        Ok(successor)
+    }
+
+    fn check_complete(&self, text: &str, limits: &Limits) -> anyhow::Result<()> {
+        ensure!(
+            !self.is_possibly_truncated(text, limits),
+            "the end of the file is missing: it lacks its final line break, or its last limit was deleted, which needs a restart; [limits] now has {:?}",
+            limits.0.keys()
+        );
+        Ok(())
     }
 
     /// A partly written file can be valid TOML. `limits` are those of `text`, and differ from the ones in force.
@@ -180,6 +199,26 @@ mod tests {
         assert_eq!((&watcher.site.limits, watcher.get_error()), (&expected, None));
         std::fs::write(&path, TEXT.replace("92", "9")).unwrap();
         assert_eq!(watcher.reload_limits(|site| Ok(site.limits.0["supply"].min)), Some(Some(9.0)));
+    }
+
+    #[test]
+    fn no_part_of_a_file_lifts_a_limit_at_a_task_change() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let watcher = start_watcher(&path);
+        let load_limits = |text: &str, task: &str| {
+            std::fs::write(&path, text).unwrap();
+            let (site, task) = (SiteConfig::load_partial(&path).ok()?, Task::parse_toml(task).unwrap());
+            Some(watcher.create_successor(&site, &task).ok()?.site.limits)
+        };
+        for length in 0..=TEXT.len() {
+            let expected = (length >= TEXT.trim_end().len()).then(|| watcher.site.limits.clone());
+            assert_eq!(load_limits(&TEXT[..length], TASK), expected, "{:?}", &TEXT[..length]);
+        }
+        assert!(load_limits(&TEXT.replace("92", "90"), TASK).is_some());
+        // The next task may rename the action, and the file must then lose its limits.
+        for text in ["share_costs = true\n", "[limits.flow]\nmax = 100\n"] {
+            assert!(load_limits(text, &TASK.replace("supply", "flow")).is_some(), "{text}");
+        }
     }
 
     #[test]
