@@ -29,7 +29,8 @@ The steps before a slow counter's first update and after its last have no reward
 only sums of rewards are exact. The first row of a long feed is answered before the feed has shown which setpoints it sends.
 
 **Tests.** `crates/import/tests/import/delivery.rs` (files, order, resends, chunks, restarts) and `row_agreement.rs` (import, replay, feed
-and pushed values).
+and pushed values, with gaps, damaged and late lines, a restart and a task change). Where values are held, the paths differ around a damaged line:
+a log ends the hold, and the next live row reports its setpoint. Late local times in the repeated hour make import skip both hours.
 
 **Not built.** `control` still averages its polls itself (`setpoint_mean.rs`), and pushes one sample per step. It could push every
 poll. A restart needs the feed to resend its lags, since the reader's samples are not stored.

@@ -1,4 +1,5 @@
-//! The same readings give the same rows in import, a replay, a live feed and the values that `control` pushes.
+//! The same readings give the same rows in import, a replay, a live feed and the values that `control` pushes, also
+//! with gaps, damaged and late lines, a restart and a task change.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use proptest::sample::select;
 use proptest::test_runner::RngSeed;
 
 use crate::live_feeds::{REPEATED_HOUR_SECONDS, format_local_time};
-use crate::rows::{read_file_rows, read_live_rows};
+use crate::rows::read_file_rows;
 use crate::support::write_files;
 
 const TASK: &str = r#"
@@ -66,6 +67,12 @@ struct Feed {
     /// The plant sends nothing in these steps.
     gap: std::ops::Range<i64>,
     restart_step: i64,
+    /// The process before the restart has a task with another lag and no constraint.
+    has_task_change: bool,
+    /// A line that is cut inside its timestamp precedes this step's first row.
+    damaged_step: Option<i64>,
+    /// The previous two rows arrive again after each row of this step.
+    late_step: Option<i64>,
 }
 
 prop_compose! {
@@ -80,11 +87,15 @@ prop_compose! {
         samples in prop::collection::vec(0..1000_u16, 251),
         gap_length in select(&[0, 6][..]),
         restart_step in 1..STEP_COUNT,
+        has_task_change: bool,
+        damaged_step in prop::option::of(1..STEP_COUNT),
+        // Only a later row tells a resend from a clock reset.
+        late_step in prop::option::of(1..STEP_COUNT - 3),
     ) -> Feed {
         let hold = if step_count > 1 { Hold::Everything } else { hold };
         // Import moves held rows to the grid, whereas a wide live row is answered at its own time.
         let phase_seconds = if hold == Hold::Everything { 0 } else { phase_seconds };
-        Feed {
+        let mut feed = Feed {
             step_seconds,
             interval_seconds: step_seconds * step_count / row_count,
             // Import skips a lone row in the repeated hour, so a feed that is slower than hourly starts after it.
@@ -97,13 +108,26 @@ prop_compose! {
             samples,
             gap: 36..36 + gap_length,
             restart_step,
-        }
+            has_task_change,
+            damaged_step,
+            late_step,
+        };
+        // Around the repeated hour, the local time of a late line, or of a hold's end, is ambiguous.
+        let is_local = !matches!(time_format, TimeFormat::UnixSeconds);
+        let is_clear = |&step: &i64| !is_local || !(step - 9..=step).any(|step| feed.is_ambiguous(step));
+        (feed.late_step, feed.damaged_step) =
+            (late_step.filter(is_clear), damaged_step.filter(|step| hold == Hold::Nothing || is_clear(step)));
+        feed
     }
 }
 
 impl Feed {
     fn create_reader(&self) -> (Task, pessimist_import::PlantConfig, RowReader) {
-        let task = Task::parse_toml(&TASK.replace("STEP", &self.step_seconds.to_string())).unwrap();
+        self.create_task_reader(TASK)
+    }
+
+    fn create_task_reader(&self, task_text: &str) -> (Task, pessimist_import::PlantConfig, RowReader) {
+        let task = Task::parse_toml(&task_text.replace("STEP", &self.step_seconds.to_string())).unwrap();
         let hold_seconds = self.interval_seconds.max(self.step_seconds);
         let hold = match self.hold {
             Hold::Nothing => String::new(),
@@ -153,9 +177,12 @@ impl Feed {
             Layout::JsonLines if is_live => String::new(),
             _ => format!("timestamp,{}\n", TAGS.join(",")),
         };
+        let mut sent_rows = Vec::<String>::new();
         for elapsed in (0..STEP_COUNT * self.step_seconds).step_by(self.interval_seconds as usize) {
             let step = elapsed / self.step_seconds;
             if !steps.contains(&step) || self.gap.contains(&step) {
+                // A much older row may be a clock reset, which `delivery.rs` covers.
+                sent_rows.clear();
                 continue;
             }
             let (time, mut cells) = (self.format_time(elapsed), self.list_cells(elapsed));
@@ -163,7 +190,7 @@ impl Feed {
                 cells[2..].clone_from_slice(&self.list_cells(elapsed - self.interval_seconds)[2..]);
             }
             let pairs = TAGS.into_iter().zip(&cells);
-            text += &match self.layout {
+            let lines: String = match self.layout {
                 Layout::Long if self.restart_step % 2 == 0 => {
                     pairs.map(|(tag, cell)| format!("{time},{tag},{cell}\n")).collect()
                 }
@@ -174,8 +201,24 @@ impl Feed {
                 }
                 _ => format!("{time},{}\n", cells.join(",")),
             };
+            if self.damaged_step.is_some_and(|damaged| elapsed == damaged * self.step_seconds) {
+                text += &format!("{}\n", &lines[..4]);
+            }
+            text += &lines;
+            if self.late_step == Some(step) {
+                text += &sent_rows[sent_rows.len().saturating_sub(2)..].concat();
+            }
+            sent_rows.push(lines);
         }
         text
+    }
+
+    /// Follows the live feed of `steps`, in which only a damaged or a late line may be declined.
+    fn read_valid_rows(&self, reader: &RowReader, steps: std::ops::Range<i64>) -> Vec<Row> {
+        let has_fault = self.damaged_step.into_iter().chain(self.late_step).any(|step| steps.contains(&step));
+        let text = self.format_text(steps, true);
+        let results = reader.follow_stream(text.as_bytes()).unwrap();
+        results.filter(|result| result.is_ok() || !has_fault).map(Result::unwrap).collect()
     }
 
     /// Pushes the readings of each step's start, with the previous step's setpoint and reward, as `control` does.
@@ -194,11 +237,12 @@ impl Feed {
 
     /// Returns the first step that the restarted feed sends. It needs two lines before the repeated hours to date them.
     fn find_history_start(&self) -> i64 {
-        let is_ambiguous = |step: &i64| {
-            (1 - 2 * self.interval_seconds..7200)
-                .contains(&(self.start_seconds + step * self.step_seconds - REPEATED_HOUR_SECONDS))
-        };
-        (0..=self.restart_step - HISTORY_STEP_COUNT).rev().find(|step| !is_ambiguous(step)).unwrap_or(0)
+        (0..=self.restart_step - HISTORY_STEP_COUNT).rev().find(|&step| !self.is_ambiguous(step)).unwrap_or(0)
+    }
+
+    fn is_ambiguous(&self, step: i64) -> bool {
+        (1 - 2 * self.interval_seconds..7200)
+            .contains(&(self.start_seconds + step * self.step_seconds - REPEATED_HOUR_SECONDS))
     }
 
     fn get_step(&self, row: &Row) -> i64 {
@@ -208,10 +252,15 @@ impl Feed {
     /// Returns, by time, what a decision reads of each row that the feed sent at the start of a step.
     fn describe_rows(&self, rows: &[Row], first_step: i64) -> BTreeMap<i64, String> {
         let period_seconds = self.interval_seconds.max(self.step_seconds);
+        // A damaged line may have changed a held value. A log then lacks the setpoint that the next live row reports.
+        let damaged_step = self.damaged_step.filter(|_| self.hold != Hold::Nothing);
+        let find_previous_row = |step: i64| if step == self.gap.end { self.gap.start } else { step } - 3;
+        let ended_holds = damaged_step.map_or(0..0, |step| find_previous_row(step)..step + HISTORY_STEP_COUNT);
         let is_selected = |row: &&Row| {
             (row.timestamp.as_second() - self.start_seconds) % period_seconds == 0
                 && self.get_step(row) >= first_step
                 && !self.gap.contains(&self.get_step(row))
+                && !ended_holds.contains(&self.get_step(row))
         };
         let describe_row = |row: &Row| {
             // A slower feed does not tell the reward of a single step, and import distrusts a held log's sum after a gap.
@@ -231,7 +280,8 @@ impl Feed {
             };
             (row.timestamp.as_second(), format!("{row:?}"))
         };
-        rows.iter().filter(is_selected).map(describe_row).collect()
+        // The first answer counts, since the supervisor declines a resent step that the reader answers again.
+        rows.iter().rev().filter(is_selected).map(describe_row).collect()
     }
 }
 
@@ -270,7 +320,7 @@ proptest! {
             replayed_rows.iter().map(|row| (row.timestamp.as_second(), &row.observation[..])).collect();
         assert!(observations.iter().all(|(seconds, observation)| replayed_observations[seconds] == *observation));
 
-        let live_rows = read_live_rows(&reader, &feed.format_text(0..STEP_COUNT, true));
+        let live_rows = feed.read_valid_rows(&reader, 0..STEP_COUNT);
         assert_rows_equal(&feed.describe_rows(&live_rows, 0), &feed.describe_rows(&replayed_rows, 0));
 
         // `control` aggregates its polls to one row per step itself, and holds no value.
@@ -279,12 +329,13 @@ proptest! {
             assert_rows_equal(&feed.describe_rows(&pushed_rows, 0), &feed.describe_rows(&replayed_rows, 0));
         }
 
-        read_live_rows(&reader, &feed.format_text(0..feed.restart_step, true));
-        let stored_history = serde_json::to_string(&reader.get_sensor_history()).unwrap();
+        let earlier_task = TASK.replace("outdoor, 4", "outdoor, 1").replace("constraints", "# constraints");
+        let earlier_reader = if feed.has_task_change { feed.create_task_reader(&earlier_task).2 } else { reader };
+        feed.read_valid_rows(&earlier_reader, 0..feed.restart_step);
+        let stored_history = serde_json::to_string(&earlier_reader.get_sensor_history()).unwrap();
         let (.., restarted_reader) = feed.create_reader();
         restarted_reader.set_sensor_history(serde_json::from_str(&stored_history).unwrap());
-        let text = feed.format_text(feed.find_history_start()..STEP_COUNT, true);
-        let [actual, expected] = [read_live_rows(&restarted_reader, &text), replayed_rows];
+        let [actual, expected] = [feed.read_valid_rows(&restarted_reader, feed.find_history_start()..STEP_COUNT), replayed_rows];
         assert_rows_equal(&feed.describe_rows(&actual, feed.restart_step), &feed.describe_rows(&expected, feed.restart_step));
     }
 }
