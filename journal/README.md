@@ -225,6 +225,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [applied-withdrawal-not-stored](bugs/fixed/cluster/bug-applied-withdrawal-not-stored.md): A site applied a withdrawal that it could not return
 - [archive-copy-counts-as-complete](bugs/fixed/cluster/bug-archive-copy-counts-as-complete.md): A copy of the archive counted as a complete source
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
+- [attempts-counted-in-rows](bugs/fixed/cluster/bug-attempts-counted-in-rows.md): A fast feed hid a candidate's short attempts
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
@@ -495,6 +496,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-restore-drops-late-sites-decisions](bugs/fixed/cluster/bug-second-restore-drops-late-sites-decisions.md): A second restore drops a late site's withdrawal and revocation
 - [second-restore-loses-withdrawal](bugs/fixed/cluster/bug-second-restore-loses-withdrawal.md): A second restore lost a withdrawal that was made during the first
 - [second-rollback-after-restore](bugs/fixed/cluster/bug-second-rollback-after-restore.md): After a restore, a second rollback released what the first had undone
+- [sensor-gaps-roll-back-candidate](bugs/fixed/cluster/bug-sensor-gaps-roll-back-candidate.md): A sensor's gaps rolled back a good candidate
 - [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
 - [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
 - [shard-removal-leaves-one-copy](bugs/fixed/cluster/bug-shard-removal-leaves-one-copy.md): Uploads that arrived during a shard's removal lost a copy
@@ -950,6 +952,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [control-poll-doubles-lagged-constraint](bugs/fixed/supervisor/bug-control-poll-doubles-lagged-constraint.md): `control` reported false violations of a constraint with `lag` (control-poll-doubles-lagged-constraint)
 - [corrected-reward-unit-reports-saving-twice](bugs/fixed/supervisor/bug-corrected-reward-unit-reports-saving-twice.md): After a change of `reward_unit`, the report had each month twice
 - [cost-spikes-are-clamped](bugs/fixed/supervisor/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spent the loss budget
+- [daily-price-starts-long-blocks](bugs/fixed/supervisor/bug-daily-price-starts-long-blocks.md): A daily price started long baseline blocks
 - [daily-tariff-pauses-advice](bugs/fixed/supervisor/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff paused good advice
 - [damaged-policy-file-panics](bugs/fixed/supervisor/bug-damaged-policy-file-panics.md): One flipped bit in a policy file made `advise` panic
 - [drifting-sensor](bugs/fixed/supervisor/bug-drifting-sensor.md): A drifting sensor gives a false margin
@@ -971,6 +974,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [ignored-advice-spends-violation-budget](bugs/fixed/supervisor/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget
 - [invalid-reward-marker-disables-supervisor](bugs/fixed/supervisor/bug-invalid-reward-marker-disables-supervisor.md): A marker in the reward disabled the loss account
 - [irregular-meter-hides-loss](bugs/fixed/supervisor/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hid a loss
+- [lasting-cost-is-forgotten](bugs/fixed/supervisor/bug-lasting-cost-is-forgotten.md): A lasting cost that was found got a figure again
 - [late-mount-erases-trial-state](bugs/fixed/supervisor/bug-late-mount-erases-trial-state.md): `control` that started before its disk was mounted overwrote the trial's state
 - [late-mount-gap-ends-fallback](bugs/fixed/supervisor/bug-late-mount-gap-ends-fallback.md): A late data disk and a gap in the rows ended a fallback
 - [late-poll](bugs/fixed/supervisor/bug-late-poll.md): A late poll was recorded as the start of its step (late-poll-backdates-meter)
@@ -1060,6 +1064,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [stop-between-rows-counts-as-violation](bugs/fixed/supervisor/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (a limit)
 - [stop-within-a-step-is-free](bugs/fixed/supervisor/bug-stop-within-a-step-is-free.md): A stop that ended before the next step spent no allowance
 - [supervisor-blind-while-disabled](bugs/fixed/supervisor/bug-supervisor-blind-while-disabled.md): The supervisor saw nothing while `enable` was off
+- [task-change-accepts-truncated-config](bugs/fixed/supervisor/bug-task-change-accepts-truncated-config.md): A task change applied a truncated config
 - [task-edit-applies-control-mode](bugs/fixed/supervisor/bug-task-edit-applies-control-mode.md): A changed task made a service in shadow mode take control
 - [trial-bypassed-safeguards](bugs/fixed/supervisor/bug-trial-bypassed-safeguards.md): A trial bypassed the safeguards
 - [trial-lost-when-series-is-named](bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md): A trial's earlier blocks vanish once the live rows name their series

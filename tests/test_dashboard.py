@@ -298,6 +298,10 @@ def test_dashboard_names_missing_sites_and_nodes_and_keeps_the_focus(fleet, page
         fleet.processes[min(set(fleet.addresses) - {leader})].send_signal(signal.SIGSTOP)
         expect(page.locator("#outage")).to_contain_text("The cluster is unavailable")
         expect(page.locator("#nodes .error")).to_have_count(3)
+        banner = page.inner_text("#outage")
+        assert all(
+            address not in banner or f"{name} ({address})" in banner for name, address in fleet.addresses.items()
+        )
         assert sorted(page.locator("#nodes td:first-child").all_inner_texts()) == sorted(fleet.addresses)
         expect(page.locator("#nodes")).to_be_in_viewport(ratio=1)
         expect(page.locator("#last-known ~ * #night")).to_contain_text("Cancelled")

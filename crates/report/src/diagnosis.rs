@@ -13,8 +13,8 @@ use crate::format::{format_interval, format_rate, format_variant_words};
 /// The time without a heartbeat after which a site is unreachable. During a run, its `liveness_timeout_ms` applies too.
 const IDLE_HEARTBEAT_TIMEOUT_MS: u64 = 120_000;
 const CONNECTION_REMEDY: &str = "Ask the plant whether its agent runs and can reach the replicas.";
-pub(crate) const VIOLATION_REMEDY: &str = "The plant should check that sensor and its equipment. If the policy is the \
-    cause, it can tighten `[limits]`, or run `pessimist policy withdraw`.";
+pub(crate) const VIOLATION_REMEDY: &str = "The plant should check that sensor and its equipment. If the policy was \
+    acting when the violations rose, it can tighten `[limits]`, or run `pessimist policy withdraw`.";
 
 pub(crate) struct Problem {
     /// A predicate of the site.

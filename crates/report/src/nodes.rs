@@ -165,7 +165,8 @@ fn add_addresses<'a>(addresses: &mut Vec<String>, members: impl IntoIterator<Ite
 
 async fn inspect_address(client: &Client, address: String) -> NodeReport {
     let result = tokio::time::timeout(HEALTH_TIMEOUT, client.get_node_health(&address)).await;
-    let result = result.unwrap_or_else(|_| Err(format!("no reply for {HEALTH_TIMEOUT:?}; it is down or cut off")));
+    let result = result
+        .unwrap_or_else(|_| Err(format!("no reply for {HEALTH_TIMEOUT:?} after the request; it is down or cut off")));
     let error = result.as_ref().err().cloned();
     NodeReport {
         address,

@@ -175,7 +175,9 @@ impl Client {
                 tracing::warn!(address, "no reply for {seconds:.0} s; opening new connections");
                 self.discard_connections();
             }
-            return format!("no reply for {seconds:.1} s; the replica is paused, overloaded or cut off");
+            return format!(
+                "no reply for {seconds:.1} s after the request; the replica is paused, overloaded or cut off"
+            );
         }
     }
 

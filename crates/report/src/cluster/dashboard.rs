@@ -35,6 +35,16 @@ struct Outage {
     nodes: Vec<NodeReport>,
 }
 
+impl Outage {
+    /// The client's error has a line for each address, to which this adds the node's name.
+    fn describe_error(&self) -> String {
+        let names = self.nodes.iter().filter_map(|node| Some((node.get_name()?, &node.address)));
+        names.fold(format!("{:#}", self.error), |text, (name, address)| {
+            text.replace(&format!(" {address}: "), &format!(" {name} ({address}): "))
+        })
+    }
+}
+
 #[derive(Clone, Default)]
 struct CacheEntry {
     /// The page's last contents, with the time at which they were read.
@@ -152,7 +162,7 @@ impl Dashboard {
                 }
             } @else if let Some(outage) = &outage {
                 p.banner #outage {
-                    b { "The cluster is unavailable. " } (render_sentence(&format!("{:#}", outage.error)))
+                    b { "The cluster is unavailable. " } (render_sentence(&outage.describe_error()))
                     " The plants keep their policies."
                 }
                 @if !nodes.is_empty() { (render_nodes(nodes)) }

@@ -60,9 +60,11 @@ pub fn render_policy_answer(
             (Severity::Neutral, format!("Its own controller. {name} is declined"))
         }
         Some(VerdictKind::Uncleared) if has_trial => {
-            (Severity::Neutral, format!("Its own controller, with a dither. {name} has no clearance"))
+            (Severity::Neutral, format!("Its own controller, with a dither. {name} is declined, for lack of clearance"))
         }
-        Some(VerdictKind::Uncleared) => (Severity::Neutral, format!("Its own controller. {name} has no clearance")),
+        Some(VerdictKind::Uncleared) => {
+            (Severity::Neutral, format!("Its own controller. {name} is declined, for lack of clearance"))
+        }
         Some(VerdictKind::Vetoed) => (Severity::Warning, format!("Its own controller. {name} is vetoed")),
         None if status.is_removal_pending => {
             (Severity::Warning, format!("Its own controller. {name} was withdrawn or rolled back"))

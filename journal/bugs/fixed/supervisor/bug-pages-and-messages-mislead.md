@@ -14,8 +14,9 @@
 | A revoked plant was "on trial", and a trial without a figure had a dash | The last heartbeat was shown as it was | Both say so | `test_revoked_plant_runs_no_policy_and_a_trial_without_a_figure_says_so` |
 | `status` and `sites list` gave a release to plants that had not adopted it | | A column `adoption` | The same |
 | With two tasks, the first one's pages and all tabs named no task | | They do | `test_each_task_has_its_own_pages_…` |
+| The outage banner had addresses without names | It showed the client's error | It adds the names | `test_dashboard_names_missing_sites_…` |
 | `check-log` accepted limits that exclude the log | | A warning | `test_check_log_warns_of_limits_that_exclude_most_of_the_log` |
 | A backup into another site's directory advised restoring that site | The header was not read | The error names the site | `test_backup_into_another_sites_directory_names_that_site` |
 
 Only the wording changed for these, without a test: a run's "best" version, which is the selected one; the scales of the fleet check in `versions list` and `runs show`; the subject of the score in `status`;
-a period's headline that is not significant, and its site-days; and the remedies of `savings` and `policy show`.
+a period's headline that is not significant, and its site-days; a paused replica's time without a reply, which is the request's; a declined plant that lacks clearance; and the remedies of a rise of violations, `savings` and `policy show`.
