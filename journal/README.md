@@ -619,6 +619,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [dropped-rows-stop-backups](bugs/fixed/site/bug-dropped-rows-stop-backups.md): Deleting a fetched file as advised stopped the backups
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
+- [edited-source-stops-the-trial-measurement](bugs/fixed/site/bug-edited-source-stops-the-trial-measurement.md): After a failed edit of `[source]`, the trial was measured without the earlier rows
 - [eight-copies-exceed-upload-noise](bugs/fixed/site/bug-eight-copies-exceed-upload-noise.md): Eight copies of a row exceeded an upload's noise
 - [empty-mount-point-fails-audit](bugs/fixed/site/bug-empty-mount-point-fails-audit.md): A night with an unmounted disk failed every later audit
 - [end-time-loses-midnight-row](bugs/fixed/site/bug-end-time-loses-midnight-row.md): An inclusive end time lost the row at midnight
@@ -714,6 +715,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [prepared-setpoint-stops-control](bugs/fixed/site/bug-prepared-setpoint-stops-control.md): `control` refused to start with the next task's output
 - [prepared-task-suspends-control](bugs/fixed/site/bug-prepared-task-suspends-control.md): Preparing a task suspended a running `control`
 - [present-unit-relabels-stored-rows](bugs/fixed/site/bug-present-unit-relabels-stored-rows.md): A source that prints each tag's present unit relabelled the stored readings
+- [product-in-wide-range-needs-approval](bugs/fixed/site/bug-product-in-wide-range-needs-approval.md): The mean of a product with a wide range needed approval
 - [quality-column-silently-ignored](bugs/fixed/site/bug-quality-column-silently-ignored.md): A typed source's bad readings were imported if its quality column had another name
 - [quality-flag-is-kept-as-a-reading](bugs/fixed/site/bug-quality-flag-is-kept-as-a-reading.md): A quality flag was restored like a reading
 - [query-bounds-before-midnight](bugs/fixed/site/bug-query-bounds-before-midnight.md): A query that builds a grid from `$1` found no rows
@@ -886,6 +888,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [reformatted-expression-releases-worse-policy](bugs/fixed/import/bug-reformatted-expression-releases-worse-policy.md): After an expression was reformatted, a changed task released a worse policy
 - [relative-seconds-read-as-days](bugs/fixed/import/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days
 - [remaining-units-and-meters](bugs/fixed/import/bug-remaining-units-and-meters.md): Some stated units were ignored, and some meters were merged
+- [remark-in-a-long-table-is-ignored](bugs/fixed/import/bug-remark-in-a-long-table-is-ignored.md): A unit in a tag's description was ignored
 - [renamed-series-column-breaks-derivation](bugs/fixed/import/bug-renamed-series-column-breaks-derivation.md): A renamed series column stops the derivation
 - [repeated-meter-failures-count-as-rests](bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures counted as rests
 - [repeated-row-in-autumn-hour-misdated](bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late
@@ -904,6 +907,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [short-gaps-end-held-setpoints](bugs/fixed/import/bug-short-gaps-end-held-setpoints.md): Gaps of half an hour ended held setpoints
 - [signed-sensor-dead-at-zero-kept](bugs/fixed/import/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept
 - [site-backup-cannot-be-restored](bugs/fixed/import/bug-site-backup-cannot-be-restored.md): `restore` refused a site's archive that `backup` had written
+- [slow-counter-clips-the-reward](bugs/fixed/import/bug-slow-counter-clips-the-reward.md): Beside a slow counter, the reward read a clipped product
 - [slow-import-delays-its-retry](bugs/fixed/import/bug-slow-import-delays-its-retry.md): One slow import delayed the next beyond a test's timeout
 - [slow-sensor-freeze-undetected](bugs/fixed/import/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected
 - [sparse-optional-input](bugs/fixed/import/bug-sparse-optional-input.md): A sparse optional input was read as 0
@@ -927,6 +931,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unit-row-above-header](bugs/fixed/import/bug-unit-row-above-header.md): A row of units above the header counted only if it was adjacent
 - [unit-suffix-without-slash](bugs/fixed/import/bug-unit-suffix-without-slash.md): The suffix `_mjh` was ignored
 - [unused-column-refuses-log](bugs/fixed/import/bug-unused-column-refuses-log.md): A column that the task does not use refused a log
+- [unused-fraction-column-refuses-the-log](bugs/fixed/import/bug-unused-fraction-column-refuses-the-log.md): An actuator's measurement with two values was taken for the names of two meters
 - [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
 - [wide-csv-takes-quadratic-time](bugs/fixed/import/bug-wide-csv-takes-quadratic-time.md): Import time grew with the square of a file's columns
 - [wrapped-json-unit-is-ignored](bugs/fixed/import/bug-wrapped-json-unit-is-ignored.md): A JSON cell's only unit was ignored if it was nested

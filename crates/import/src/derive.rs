@@ -33,30 +33,44 @@ pub(crate) fn derive_rows(rows: &mut AlignedRows, settings: &Settings) {
     for chain in &rows.chains {
         derive_fields(&mut rows.table, chain.rows.clone(), settings, &rows.is_absent);
     }
-    clip_averaged_products(rows, settings);
 }
 
-/// A product can be nonzero in one row, whose value its mean would hold in too many rows for any later clipping. The
-/// reward and the constraints keep their exact values.
-fn clip_averaged_products(AlignedRows { table, chains, is_absent, .. }: &mut AlignedRows, settings: &Settings) {
+/// Returns a copy of the table in which the products that a mean reads are clipped, if any has an outlier. A product can
+/// be nonzero in one row, whose value its mean would hold in too many rows for any later clipping.
+pub(crate) fn clip_averaged_products(rows: &AlignedRows, settings: &Settings) -> Option<Table> {
+    let AlignedRows { table, chains, is_absent, .. } = rows;
     let (schema, indexes) = (&settings.schema, list_averaged_products(&settings.schema));
     let is_trained = schema.mark_dependencies(|slot| matches!(slot, Slot::Observation(_) | Slot::Action(_)));
+    let mut clipped = None;
     for (position, &index) in indexes.iter().enumerate().filter(|&(_, &index)| is_trained[index]) {
-        let slot = schema.fields[index].slot;
-        let rows = Vec::from_iter((0..table.count_rows()).filter(|&row| table.get_value(row, slot).is_finite()));
+        let (slot, current) = (schema.fields[index].slot, clipped.as_ref().unwrap_or(table));
+        let rows = Vec::from_iter((0..table.count_rows()).filter(|&row| current.get_value(row, slot).is_finite()));
         if rows.len() < MIN_CLIPPED_ROW_COUNT {
             continue;
         }
-        let [min, max] = find_clipping_bounds(rows.iter().map(|&row| table.get_value(row, slot) as f32).collect());
-        let is_outlier = |&row: &usize| !(min..=max).contains(&(table.get_value(row, slot) as f32));
+        let [min, max] = find_clipping_bounds(rows.iter().map(|&row| current.get_value(row, slot) as f32).collect());
+        let is_outlier = |&row: &usize| !(min..=max).contains(&(current.get_value(row, slot) as f32));
         let outliers = Vec::from_iter(rows.into_iter().filter(is_outlier));
+        if outliers.is_empty() {
+            continue;
+        }
+        let table = clipped.get_or_insert_with(|| table.clone());
         for &row in &outliers {
             table.set_value(row, slot, table.get_value(row, slot).max(min.into()).min(max.into()));
         }
         let is_selected = |index: usize| is_trained[index] && !indexes[..=position].contains(&index);
-        for chain in chains.iter().filter(|_| !outliers.is_empty()) {
+        for chain in chains {
             derive_selected_fields(table, chain.rows.clone(), settings, is_absent, is_selected);
         }
+    }
+    clipped
+}
+
+/// Copies the derived observations and actions of `source` to `table`.
+pub(crate) fn copy_trained_fields(source: &Table, table: &mut Table, settings: &Settings) {
+    let is_trained = |field: &&Field| matches!(field.slot, Slot::Observation(_) | Slot::Action(_));
+    for field in settings.schema.fields.iter().filter(is_trained).filter(|field| field.expression.is_some()) {
+        (0..table.count_rows()).for_each(|row| table.set_value(row, field.slot, source.get_value(row, field.slot)));
     }
 }
 

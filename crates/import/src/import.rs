@@ -5,7 +5,7 @@ use std::path::Path;
 use crate::align::{AlignedRows, align_rows};
 use crate::constants::estimate_constants;
 use crate::contracts::settle_rewards;
-use crate::derive::{derive_rows, derive_running};
+use crate::derive::{clip_averaged_products, copy_trained_fields, derive_rows, derive_running};
 use crate::diagnosis::{check_reward_interval, explain_empty_log, report_lacking_files};
 use crate::files::LogFiles;
 use crate::read::ambiguity::Purpose;
@@ -68,8 +68,13 @@ fn import_rows(mut rows: RawRows, settings: &Settings) -> Result<(Log, ImportRep
     report_lacking_files(&mut rows, settings, &columns);
     derive_rows(&mut rows, settings);
     estimate_constants(&mut rows, settings);
+    // Rewards read the exact products, and observations read the counters as logged.
+    let clipped_table = clip_averaged_products(&rows, settings);
     for chains in rows.list_series_chains() {
         settle_rewards(&mut rows.table, &chains, &contracts, &rows.is_absent, settings);
+    }
+    if let Some(clipped_table) = clipped_table {
+        copy_trained_fields(&clipped_table, &mut rows.table, settings);
     }
     columns.extend(inspect_derived_columns(&mut rows, settings));
     columns.sort_by_key(|&(index, _)| index);

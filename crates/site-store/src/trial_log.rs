@@ -31,7 +31,7 @@ impl<'a> TrialLog<'a> {
         let reader = RowReader::new(task, &plant)?;
         let log = match plant.equipment_changed.take() {
             None => Cow::Borrowed(training_log),
-            Some(_) => Cow::Owned(import_log(task, &config.list_log_paths(), &plant)?.0),
+            Some(_) => Cow::Owned(import_log(task, &config.list_training_paths(), &plant)?.0),
         };
         let policy_path = &config.get_policy_path();
         let trial = config.get_trial();
@@ -61,7 +61,7 @@ impl<'a> TrialLog<'a> {
         if config.share_costs {
             let (policy_path, trial) = (&config.get_policy_path(), config.get_trial());
             let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
-            let import_metric = |task: &Task| Ok(import_log(task, &config.list_log_paths(), &self.plant)?.0);
+            let import_metric = |task: &Task| Ok(import_log(task, &config.list_training_paths(), &self.plant)?.0);
             for result in estimator.measure_quantities(task, source, estimator.get_period(), import_metric) {
                 quantities.extend(result.inspect_err(|error| tracing::warn!("{error:#}")));
             }

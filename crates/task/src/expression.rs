@@ -168,6 +168,11 @@ impl Expression {
         compiled.and_then(|compiled| compiled.eval(terms)).unwrap_or(Polynomial::SELECTIVE)
     }
 
+    /// Returns the smallest coefficient if the expression is a polynomial of its terms.
+    pub(crate) fn find_min_coefficient(&self) -> Option<f64> {
+        self.compute_bounds(&vec![Polynomial::from_variable(1.0, -1.0, 1.0); self.terms.len()]).get_min_coefficient()
+    }
+
     /// `values` holds one value for each of `self.terms`.
     pub fn compute_value(&self, values: &[f64]) -> f64 {
         self.compiled.eval(values).expect("there is one value for each term")

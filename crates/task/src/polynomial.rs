@@ -51,6 +51,10 @@ impl Polynomial {
         self.degree > 1
     }
 
+    pub fn get_min_coefficient(self) -> Option<f64> {
+        (!self.is_selective()).then_some(self.min_coefficient)
+    }
+
     /// An `error` that is NaN exceeds the limit.
     fn limit_error(self, error: f64, max_error: f64) -> Self {
         let is_accurate = error <= max_error * self.min_coefficient && self.min_coefficient >= MIN_COEFFICIENT;

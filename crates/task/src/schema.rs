@@ -1,6 +1,7 @@
 //! A task's columns with their storage slots and compiled expressions.
 
 use std::collections::HashSet;
+use std::sync::OnceLock;
 
 use crate::expression::{Expression, Scope, Term};
 use crate::{Constraint, RatioEstimate, SoftSensor, Task, Variable};
@@ -42,6 +43,8 @@ pub struct Field {
     pub is_withheld: bool,
     /// The value at a site where the field is absent.
     pub placeholder: f64,
+    /// Caches [`Expression::find_min_coefficient`].
+    min_coefficient: OnceLock<f64>,
 }
 
 impl Field {
@@ -57,6 +60,7 @@ impl Field {
             required_slots: Vec::new(),
             is_withheld: false,
             placeholder: MISSING,
+            min_coefficient: OnceLock::new(),
         }
     }
 
@@ -68,11 +72,18 @@ impl Field {
     /// Returns the most by which a valid value is clamped. A derived value that is further out stays as it is, since its
     /// difference from the same expression without a bound would be nonzero in single rows.
     pub(crate) fn get_max_clamping(&self) -> f64 {
-        // An observation or an action has single precision, so an expression that reads one needs the whole tolerance.
         let is_rounded = |term: &Term| matches!(term.get_slot(), Some(Slot::Observation(_) | Slot::Action(_)));
-        let terms = self.get_terms();
-        let is_exact = !terms.is_empty() && !terms.iter().any(is_rounded) && !matches!(self.slot, Slot::Action(_));
-        self.get_range_tolerance().min(if is_exact { MAX_DERIVED_CLAMPING } else { f64::INFINITY })
+        let limit = match &self.expression {
+            Some(expression) if !expression.terms.is_empty() && !matches!(self.slot, Slot::Action(_)) => {
+                // An observation or an action has single precision. Its error is far below one unit, and a clamping by
+                // the effect of one unit makes no polynomial selective.
+                let find_coefficient = || expression.find_min_coefficient().unwrap_or(f64::INFINITY);
+                let reads_rounded_value = expression.terms.iter().any(is_rounded);
+                if reads_rounded_value { *self.min_coefficient.get_or_init(find_coefficient) } else { 0.0 }
+            }
+            _ => f64::INFINITY,
+        };
+        self.get_range_tolerance().min(limit.max(MAX_DERIVED_CLAMPING))
     }
 
     /// Returns `value` if it is within the field's range or its tolerance, or else the marker for what is wrong with it.

@@ -259,7 +259,13 @@ pub(crate) fn check_sources(
         }
         let exported_rows = rows.filter(|&row| !origins.is_recorded(order[row]));
         let exported_rows: Vec<_> = exported_rows.map(|row| (row, get_label(kind, row))).collect();
+        let has_fractions =
+            matches!(kind, LabelKind::Column(_, column) if column.list_texts().any(|text| is_fraction(text)));
         for (index, field) in settings.schema.get_logged_fields() {
+            // An action may switch at every step, and a fraction that follows it is a measurement of the actuator.
+            if has_fractions && matches!(field.slot, Slot::Action(_)) {
+                continue;
+            }
             // Amounts of a reward may be of several kinds.
             if field.slot == Slot::Terminal || field.slot == Slot::Reward && settings.format.is_reward_summed() {
                 continue;

@@ -6,6 +6,6 @@ Case: `unclamped-difference-breaks-expressions`. **Found by** a tester of the fi
 
 **Cause.** `level` has single precision, so `head` was -1.2e-5, and was no longer clamped to 0.
 
-**Fix.** An expression that reads an observation or an action is clamped within the whole tolerance again. A product of its residual is clipped, also before a mean.
+**Fix.** An expression that reads an observation or an action is clamped again, [by up to its smallest coefficient](bug-product-in-wide-range-needs-approval.md). A product of its residual is clipped, also before a mean.
 
 **Test.** `square_root_of_a_difference_that_is_zero_keeps_its_row`.

@@ -4,12 +4,13 @@ mod tags;
 mod times;
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use hashbrown::HashTable;
 
+use crate::error::quote_cell;
 use crate::format::Duplicates;
 use crate::read::RawRows;
 use crate::read::ambiguity::FilePeriod;
@@ -17,6 +18,7 @@ use crate::read::cells::{CellDecoder, Cells};
 use crate::read::daylight_saving::RepeatedRow;
 use crate::read::dialect::Dialect;
 use crate::read::layout::{ColumnGroup, Layout};
+use crate::read::legend::list_remarked_units;
 use crate::read::lost_updates::{DamagedRow, LostUpdateTracker};
 use crate::read::source::{Batch, FileLabel, SkipCause, get_cell};
 use crate::read::timestamp::{Instant, TimestampError, TimestampParser};
@@ -179,6 +181,15 @@ impl<'a> FileReader<'a> {
             let Ok(cells) = Cells::new(batch, column, &self.label) else { continue };
             let labels = rows.label_columns.entry(batch.layout.names[column].clone()).or_default();
             labels.record_cells(rows.table.count_rows() - indexes.len(), &cells, &indexes);
+            // In a long table, the labels are those of each time's first tag, but every tag has its own description.
+            if let (Cells::Text(cells), Some(_)) = (&cells, group.tag) {
+                let texts = records.iter().map(|record| get_cell(cells, record.index));
+                for text in BTreeSet::from_iter(texts.filter(|text| text.contains(" in "))) {
+                    let location = format!("the column {}", quote_cell(&batch.layout.names[column]));
+                    let units = list_remarked_units(&location, text, self.settings);
+                    units.into_iter().for_each(|unit| rows.record_foreign_unit(unit));
+                }
+            }
         }
         let is_checked = group.tag.is_none() && self.format.duplicates == Duplicates::Error;
         let Some(tag_column) = batch.layout.groups[0].tag.filter(|_| is_checked) else { return Ok(()) };
