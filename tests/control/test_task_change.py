@@ -49,11 +49,11 @@ async def test_the_installed_task_replaces_a_given_one_with_the_same_hash(allian
 async def test_a_task_change_applies_no_edited_mode(alliance, tmp_path):
     async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
         site.start_control(mode="shadow")
-        await site.wait_for_output(" started")
+        await site.wait_for_output("connected; waiting")
         config_path, task_path = tmp_path / "control.toml", tmp_path / "data/released/task.toml"
         config_path.write_text(config_path.read_text().replace('mode = "shadow"', 'mode = "control"'))
         task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
-        await site.wait_until(lambda: site.read_output().count("waiting for the next step") >= 2, "the second start")
+        await site.wait_until(lambda: site.read_output().count("connected; waiting") >= 2, "the second start")
         assert not site.write_counts
 
 
@@ -65,7 +65,7 @@ async def test_a_task_change_accepts_no_truncated_config(alliance, tmp_path):
         format_config = site.format_config
         site.format_config = lambda *arguments: format_config(*arguments) + "\n[limits.pump_capacity]\nmax = 1.1\n"
         site.start_control()
-        await site.wait_for_output("waiting for the next step")
+        await site.wait_for_output("connected; waiting")
         config_path, task_path = tmp_path / "control.toml", tmp_path / "data/released/task.toml"
         config = config_path.read_text()
         config_path.write_text(config.removesuffix("max = 1.1\n"))
