@@ -893,6 +893,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [repeated-meter-failures-count-as-rests](bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures counted as rests
 - [repeated-row-in-autumn-hour-misdated](bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late
 - [rescaled-column-keeps-stored-contract](bugs/fixed/import/bug-rescaled-column-keeps-stored-contract.md): A rescaled column that also rests at 0 kept its stored contract
+- [reset-loses-the-next-update](bugs/fixed/import/bug-reset-loses-the-next-update.md): A slow counter's reset also lost its next update
 - [restart-widens-shared-columns](bugs/fixed/import/bug-restart-widens-shared-columns.md): The agent's own restart on a partly written site.toml widened `shared_columns`
 - [resting-constraint-declined](bugs/fixed/import/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen
 - [rollback-across-tasks-vetoes-every-plant](bugs/fixed/import/bug-rollback-across-tasks-vetoes-every-plant.md): A rollback to a release with another reward made every plant refuse it

@@ -23,7 +23,7 @@ interpolated between updates in one place, and a row lists the earlier steps who
 |---|---|---|
 | A row every 10 s, stamped 0 to 6 s late, 100 steps | At least 90 | 75 at first; [at least 90 again](../../bugs/fixed/import/bug-jitter-loses-transitions.md) |
 | A row every minute, with jitter beyond the tolerance, 200 steps | At least 195 | 181 at first; at least 195 again |
-| A slow counter that restarts daily, 2,880 steps | 2,500 | About 1,800 |
+| A slow counter that restarts daily, 2,880 steps | 2,500 | About 1,800 at first; [now 2,160](../../bugs/fixed/import/bug-reset-loses-the-next-update.md) |
 
 The steps before a slow counter's first update and after its last have no reward. In a feed whose interval does not divide the step,
 only sums of rewards are exact. The first row of a long feed is answered before the feed has shown which setpoints it sends.

@@ -119,6 +119,14 @@ fn interpolate_counter(
             let max_increase = contract.counter.map_or(0.0, |counter| counter.max_increase);
             !(0.0..=max_increase).contains(&(value - previous)) || time - change_time > timeout
         };
+        // A reset meter keeps its schedule. Any other first reading may repeat an update that an invalid one has hidden.
+        let is_update_after_reset = follows_invalid
+            && change.is_some_and(|(change_time, previous)| {
+                let elapsed = time - change_time;
+                value < previous
+                    && elapsed <= timeout
+                    && (elapsed + grid.tolerance) % interval.max(1) <= 2 * grid.tolerance
+            });
         if value.is_finite()
             && std::mem::take(&mut follows_invalid)
             && (!is_slow || change.is_some_and(is_discontinuous))
@@ -134,7 +142,7 @@ fn interpolate_counter(
         let is_unchanged = change.is_some_and(|(_, previous)| value == previous);
         let is_idle = is_unchanged && contract.meets_idle_condition(steps, rows.start, row, settings);
         let is_exact = match change {
-            None => !is_slow,
+            None => !is_slow || is_update_after_reset,
             Some((change_time, _)) if is_unchanged => is_idle || time - change_time >= idle_delay - grid.tolerance,
             Some((change_time, _)) => !is_slow || find_period(time) != find_period(change_time),
         };

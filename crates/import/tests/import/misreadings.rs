@@ -121,8 +121,23 @@ fn counter_that_restarts_every_day_gives_no_positive_reward() {
     });
     let (_, report) = import_files(&task, &[csv], "").unwrap();
     assert_eq!(get_range(&report, "reward"), (-1.0 / 36.0, -1.0 / 36.0));
-    // A day loses the steps after its last update, its readings of 0, and the steps until its second update.
-    assert!(report.transition_count > 1750 && find_warning(&report, WarningKind::MeterReset).is_some());
+    // A day loses the steps after its last update, and its readings of 0.
+    assert!(report.transition_count >= 2160 && find_warning(&report, WarningKind::MeterReset).is_some());
+}
+
+#[test]
+fn bad_readings_that_hide_the_first_update_after_a_reset_change_no_reward() {
+    let task =
+        format!("{TASK}inputs = [{{ name = 'meter', min = 0, max = 1e9 }}]\nreward.expression = 'meter - next(meter)'");
+    for bad_steps in [0..37, 0..50, 20..71, 30..72, 36..40] {
+        let csv = create_csv(&HEADER.replace("reward", "meter"), 2880, |index| {
+            // The first day follows no reset.
+            let is_bad = index >= 288 && bad_steps.contains(&(index % 288));
+            format_row(300 * index, index, &if is_bad { "Bad".into() } else { (index % 288 / 36).to_string() })
+        });
+        let (_, report) = import_files(&task, &[csv], "").unwrap();
+        assert_eq!(get_range(&report, "reward"), (-1.0 / 36.0, -1.0 / 36.0), "{bad_steps:?}");
+    }
 }
 
 #[test]
