@@ -10,6 +10,7 @@ import pytest
 from asyncua import ua
 from deployment import create_rows
 from opc_ua_historian import OpcUaHistorian
+from open_bugs import assert_bug_is_fixed, expect_open_bug
 from test_sources import (
     TAGS,
     WIDE_TABLE,
@@ -98,6 +99,15 @@ def test_fetch_connects_exactly_if_psql_does(
     write_site(deployment, format_source(url))
     result = deployment.run_process("check-log", "task/task.toml", "--config", "north/site.toml")
     assert (result.returncode == 0) == is_accepted, result.stderr
+
+
+@pytest.mark.xdist_group("uncooperative-postgres")
+@expect_open_bug("postgres-p521-key-allows-no-tls")
+def test_fetch_encrypts_its_connection_to_a_server_with_a_p521_key(deployment, server):
+    configure_server(server, "p521", "hostssl", "TLSv1.3")
+    write_site(deployment, format_source(f"{server.format_url('postgres')}?sslmode=require"))
+    result = deployment.run_process("check-log", "task/task.toml", "--config", "north/site.toml")
+    assert_bug_is_fixed(result.returncode == 0, result.stderr)
 
 
 @pytest.fixture

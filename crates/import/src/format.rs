@@ -45,6 +45,10 @@ impl LogFormat {
         self.decimal_mark == Some(DecimalMark::Comma)
     }
 
+    pub fn get_date_column(&self) -> Option<&str> {
+        self.date_column.as_deref()
+    }
+
     pub fn get_quality_column(&self) -> Option<&str> {
         self.quality_column.as_deref()
     }

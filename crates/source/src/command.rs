@@ -57,11 +57,11 @@ impl CommandSource<'_> {
         self.arguments.iter().any(|argument| argument.contains(PERIOD_PLACEHOLDERS[0]))
     }
 
-    /// Sets `empty_output` from the output for `empty_period`.
-    pub async fn read_empty_output(&mut self, empty_period: Period) -> Result<()> {
-        let output = self.count_output(empty_period, MAX_DECORATION_LINE_COUNT).await?;
-        self.empty_output = output.unwrap_or_default();
-        Ok(())
+    /// Sets `empty_output` from the output for `empty_period`. Many web services refuse a period in the future, and any
+    /// lasting error recurs with the next request.
+    pub async fn read_empty_output(&mut self, empty_period: Period) {
+        let output = self.count_output(empty_period, MAX_DECORATION_LINE_COUNT).await;
+        self.empty_output = output.ok().flatten().unwrap_or_default();
     }
 
     /// Returns `None` as soon as the output has more than `max_row_count` lines after the first.

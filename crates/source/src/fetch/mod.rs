@@ -157,7 +157,7 @@ pub fn fetch_history_until(
                     return fetch.replace_history(&mut source).await;
                 }
                 let start = today + 1.year();
-                source.read_empty_output(Period { start, end: start + 1.day() }).await?;
+                source.read_empty_output(Period { start, end: start + 1.day() }).await;
                 fetch.update_periods(&mut source).await
             }
         }

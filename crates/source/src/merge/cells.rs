@@ -8,8 +8,9 @@ use pessimist_import::{
 };
 
 use super::columns::{Column, decode_cell};
+use super::key::is_fraction;
 use super::quality::{QualityColumn, list_quality_columns};
-use super::table::{is_number, is_zero, split_cells, split_line_end, trim_cell};
+use super::table::{is_number, is_time, is_zero, split_cells, split_line_end, trim_cell};
 use super::{Cells, MergeRules, is_null};
 
 /// Returns the number or the boolean that import reads in `cell`, without its unit.
@@ -87,10 +88,13 @@ impl<'a> CellMerger<'a> {
             || self.format.is_some_and(|format| format.is_missing_value(&decode_cell(row[column]), is_cell_tag))
     }
 
-    /// Returns the columns in which a number of `cells` would conflict with a copy of the `stored` row.
+    /// Returns the columns in which a number of `cells` would conflict with a copy of the `stored` row, now or after a
+    /// correction. An equal integer may be a label that the copy needs, such as a tag or a series.
     pub fn list_replaced_columns(&self, cells: &Cells, stored: &Cells) -> Vec<usize> {
+        let has_same_units = self.unit_columns.iter().all(|&column| cells[column] == stored[column]);
         let is_replaced = |&column: &usize| {
-            (self.columns[column].is_converted || cells[column] != stored[column])
+            let is_measurement = is_fraction(cells[column]) && !is_time(cells[column]);
+            (self.columns[column].is_converted || cells[column] != stored[column] || is_measurement && has_same_units)
                 && is_number(cells[column])
                 && !self.is_absent(cells, column)
         };
@@ -177,7 +181,7 @@ impl<'a> CellMerger<'a> {
             let is_flag_absent = is_null(cells[*index]) && !is_good(cells[*index]);
             let is_kept = match describes_restored {
                 true => is_flag_absent || !is_good(stored[*index]),
-                false => is_flag_absent && is_reading(stored[*index]),
+                false => is_flag_absent && (is_reading(stored[*index]) || has_same_numbers && is_good(stored[*index])),
             };
             kept_columns.extend(is_kept.then_some(*index));
         }

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use pessimist_import::{LogFormat, is_same_column_name};
+
 use super::Cells;
+use super::columns::decode_cell;
 use super::table::{is_number, is_time, list_characters, trim_cell};
 
 /// About this many rows decide. They are all rows of some of the times.
@@ -13,6 +16,9 @@ const SAMPLE_ROW_COUNT: usize = 20_000;
 const KIND_ROW_COUNT: usize = 100;
 /// Among fewer times, a tag may occur only once too.
 const MIN_ID_TIME_COUNT: usize = 20;
+
+/// The default of a task's `columns.timestamp`. A fetch needs no task, so it knows no other name.
+const TIMESTAMP_COLUMN: &str = "timestamp";
 
 /// The stored and the received rows.
 type Tables<'a> = [Vec<Cells<'a>>; 2];
@@ -42,7 +48,7 @@ fn has_mostly(tables: &Tables, column: usize, is_match: fn(&[u8]) -> bool) -> bo
     2 * cells.iter().filter(|cell| is_match(cell)).count() > cells.len()
 }
 
-fn is_fraction(cell: &[u8]) -> bool {
+pub(super) fn is_fraction(cell: &[u8]) -> bool {
     is_number(cell) && cell.iter().any(|byte| b".,".contains(byte))
 }
 
@@ -108,13 +114,22 @@ fn reduce_key(tables: &Tables, time_column: usize, labels: &[usize]) -> Vec<usiz
     columns
 }
 
+/// Whether import reads a row's date from the column with `header_cells`.
+pub(super) fn is_imported_time_header(header_cells: &Cells, format: Option<&LogFormat>) -> bool {
+    let Some(format) = format else { return false };
+    let names =
+        format.get_date_column().map_or_else(|| format.list_tag_names(TIMESTAMP_COLUMN), |name| vec![name.into()]);
+    header_cells.iter().any(|cell| names.iter().any(|name| is_same_column_name(&decode_cell(cell), name)))
+}
+
 /// `list_rows` returns the stored rows for 0, and the received ones for 1. Both have the `candidates`.
 ///
-/// Of several times, the key has the one under which most rows recur unchanged, and then the earliest. That of an
-/// insertion or a correction is later, and may recur in another row.
+/// Of several times, the key has the one that import reads. If its name is unknown, it has the one under which most
+/// rows recur, and then the earliest.
 pub(super) fn select_key_columns<'a, I: ExactSizeIterator<Item = Cells<'a>>>(
     list_rows: impl Fn(usize) -> I,
     candidates: &[usize],
+    is_imported_time: impl Fn(usize) -> bool,
 ) -> Vec<usize> {
     let time_columns =
         list_time_columns(&[0, 1].map(|side| list_rows(side).take(KIND_ROW_COUNT).collect()), candidates);
@@ -140,15 +155,11 @@ pub(super) fn select_key_columns<'a, I: ExactSizeIterator<Item = Cells<'a>>>(
         };
         let is_mostly_later = 2 * tables[1].iter().filter(|row| is_later(row)).count() > tables[1].len();
         let is_unique = 10 * count_repeats(&tables, &columns) <= tables[0].len() + tables[1].len();
-        (
-            (
-                has_reading || !is_unique,
-                Reverse(unchanged_count),
-                is_mostly_later,
-                Reverse(count_recurrences(&columns)),
-            ),
-            columns,
-        )
+        let is_unfit = has_reading || !is_unique;
+        // Without an unchanged row, the tables may not overlap, and any recurrence may be by chance.
+        let is_update_time = unchanged_count == 0 && is_mostly_later;
+        let counts = Reverse((unchanged_count, count_recurrences(&columns)));
+        ((is_unfit, !is_imported_time(time_column), is_update_time, counts, is_mostly_later), columns)
     };
     time_columns
         .iter()

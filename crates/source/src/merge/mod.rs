@@ -27,7 +27,7 @@ use std::path::Path;
 
 use cells::{CellMerger, clear_cells, is_reading};
 use columns::{JoinedColumns, decode_cell, join_columns};
-use key::{extract_key, select_key_columns};
+use key::{extract_key, is_imported_time_header, select_key_columns};
 pub(crate) use offsets::adopt_offsets;
 use other_syntax::{UnrepeatedRows, find_changed_legend_units, find_unrepeated_rows};
 use pessimist_files::read_if_present;
@@ -214,10 +214,11 @@ fn merge_tables<'a>(
         rows.map(move |row| if side == 0 { split_stored(row) } else { split_received(row) })
     };
     let shared_columns = Vec::from_iter((0..received_count).filter(|&index| columns[index].stored_index.is_some()));
+    let is_imported_time = |column: usize| is_imported_time_header(&columns[column].header_cells, rules.format);
     if has_more_columns {
         // Without one of the stored rows' labels, no received row says which of them it continues.
         let stored_columns = Vec::from_iter(shared_columns.iter().copied().chain(received_count..columns.len()));
-        let stored_key = select_key_columns(|_| list_rows(0), &stored_columns);
+        let stored_key = select_key_columns(|_| list_rows(0), &stored_columns, is_imported_time);
         let lacks_label = stored_key.iter().skip(1).any(|&column| column >= received_count);
         // A new column may replace a long table's values, which would then be empty in the new rows without an error.
         let has_numbers = |side, column: usize| list_rows(side).any(|row| is_number(row[column]));
@@ -233,7 +234,7 @@ fn merge_tables<'a>(
             return separate_tables(UnrepeatedRows::from_table(stored));
         }
     }
-    let key_columns = select_key_columns(list_rows, &shared_columns);
+    let key_columns = select_key_columns(list_rows, &shared_columns, is_imported_time);
     let reading_columns = Vec::from_iter(shared_columns.iter().copied().filter(|column| !key_columns.contains(column)));
     let converted_columns = Vec::from_iter((0..received_count).filter(|&column| columns[column].is_converted));
     let mut cell_merger = CellMerger::new(&columns, received_count, reading_columns, rules);
@@ -329,12 +330,21 @@ pub fn has_lost_rows(path: &Path, copy: &[u8], format: &LogFormat) -> io::Result
     }
     let rules = MergeRules { corrects_units: Some(true), format: Some(format), ..MergeRules::default() };
     let copy = adopt_offsets(copy, &current);
-    let kept_rows = merge_rows(&copy, &current, rules).kept_rows;
+    let Merge { kept_rows, earlier_text, .. } = merge_rows(&copy, &current, rules);
+    // An earlier file has the kept rows without the numbers that `current` has.
+    let earlier_text = earlier_text.filter(|text| Table::parse_text(text).row_indexes.len() >= kept_rows.len());
     let mut rows: HashSet<_> = kept_rows.into_iter().map(trim_cell).collect();
     // A new fetch may have stored the rows under other periods.
     let entries = path.parent().and_then(|directory| directory.read_dir().ok()).into_iter().flatten();
     for entry in entries.take(if rows.is_empty() { 0 } else { usize::MAX }) {
-        let text = read_if_present(&entry?.path())?.unwrap_or_default();
+        let other_path = entry?.path();
+        let text = read_if_present(&other_path)?.unwrap_or_default();
+        let is_earlier_file = other_path != path && other_path.with_extension("").file_stem() == path.file_stem();
+        if is_earlier_file
+            && earlier_text.as_ref().is_some_and(|rows| merge_rows(rows, &text, rules).kept_rows.is_empty())
+        {
+            return Ok(false);
+        }
         let present: HashSet<_> = Table::parse_text(&text).list_rows().map(trim_cell).collect();
         rows.retain(|row| !present.contains(row));
     }

@@ -6,9 +6,9 @@ use pessimist_import::{is_other_unit, list_legend_units};
 
 use super::cells::{CellMerger, clear_cells};
 use super::columns::{Column, decode_cell};
-use super::key::{extract_key, select_key_columns};
-use super::table::{Table, split_cells};
-use super::{Cells, MergeRules};
+use super::key::{extract_key, is_imported_time_header, select_key_columns};
+use super::table::{Table, is_number, split_cells};
+use super::{Cells, MergeRules, is_null};
 
 fn decode_cells(table: &Table, line: &[u8]) -> Vec<String> {
     split_cells(line, table.delimiter).map(decode_cell).collect()
@@ -29,8 +29,9 @@ pub(super) fn find_changed_legend_units(stored: &Table, received: &Table) -> Opt
         .find(|[old, new]| is_other_unit(old, new))
 }
 
-/// Returns for each stored column the received one with its name.
-fn pair_columns(stored: &Table, received: &Table) -> Option<Vec<usize>> {
+/// Returns for each stored column the received one with its name. Only a column of numbers may lack one: without a
+/// stored text, such as a unit or a tag, the received numbers may have another meaning.
+fn pair_columns(stored: &Table, received: &Table) -> Option<Vec<Option<usize>>> {
     let (stored_columns, received_columns) = (stored.list_columns()?, received.list_columns()?);
     let list_names =
         |cells: &Cells| Vec::from_iter(cells.iter().map(|cell| decode_cell(cell)).filter(|name| !name.is_empty()));
@@ -45,13 +46,19 @@ fn pair_columns(stored: &Table, received: &Table) -> Option<Vec<usize>> {
         let mut indexes = (0..received_names.len()).filter(|&index| is_match(&received_names[index]));
         indexes.next().filter(|_| indexes.next().is_none())
     };
-    stored_columns.iter().map(find_column).collect()
+    let has_only_numbers = |column| {
+        let mut cells = stored.list_rows().filter_map(|row| split_cells(row, stored.delimiter).nth(column));
+        cells.all(|cell| is_number(cell) || is_null(cell))
+    };
+    let pair_column =
+        |(column, cells)| Some(find_column(cells)).filter(|index| index.is_some() || has_only_numbers(column));
+    stored_columns.iter().enumerate().map(pair_column).collect()
 }
 
 /// The stored rows that no received row replaces. A copy of any other would conflict with its next correction.
 pub(super) struct UnrepeatedRows<'a> {
     pub rows: Vec<&'a [u8]>,
-    /// The `rows` without the numbers that the response corrects.
+    /// The `rows` without the numbers that the response has.
     pub text: Vec<u8>,
     /// See [`CellMerger::find_relabelled_units`].
     pub relabelled_units: Option<[String; 2]>,
@@ -75,17 +82,19 @@ pub(super) fn find_unrepeated_rows<'a>(stored: &Table<'a>, received: &Table, rul
         false => cell.clone(),
     };
     let columns = Vec::from_iter(0..received_columns.len());
-    let texts = [(stored, &columns), (received, &received_columns)].map(|(table, columns)| {
+    let stored_columns = Vec::from_iter(columns.iter().copied().map(Some));
+    let texts = [(stored, &stored_columns), (received, &received_columns)].map(|(table, columns)| {
         let select_cells = |row| {
             let cells = decode_cells(table, row);
-            Vec::from_iter(
-                columns.iter().map(|&column| cells.get(column).map(replace_decimal_comma).unwrap_or_default()),
-            )
+            Vec::from_iter(columns.iter().map(|&column| {
+                column.and_then(|index| cells.get(index)).map(replace_decimal_comma).unwrap_or_default()
+            }))
         };
         Vec::from_iter(table.list_rows().map(select_cells))
     });
     let list_rows = |side: usize| texts[side].iter().map(|row| Cells::from_iter(row.iter().map(String::as_bytes)));
-    let key_columns = select_key_columns(list_rows, &columns);
+    let is_imported_time = |column: usize| is_imported_time_header(&headers[column], rules.format);
+    let key_columns = select_key_columns(list_rows, &columns, is_imported_time);
     let mut received_rows = HashMap::<_, Vec<_>>::new();
     list_rows(1).rev().for_each(|row| received_rows.entry(extract_key(&row, &key_columns)).or_default().push(row));
     let reading_columns = Vec::from_iter(columns.iter().copied().filter(|column| !key_columns.contains(column)));

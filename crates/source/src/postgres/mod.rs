@@ -135,6 +135,17 @@ fn list_cells(row: &Row) -> Result<Vec<&str>> {
     (0..row.len()).map(|index| Ok(row.try_get::<_, Option<&str>>(index)?.unwrap_or_default())).collect()
 }
 
+/// Whether `query` has `parameter` outside its comments and quotes.
+fn has_parameter(mut query: &str, parameter: &str) -> bool {
+    while !query.is_empty() && !query.starts_with(parameter) {
+        let delimiters = [("--", "\n"), ("/*", "*/"), ("'", "'"), ("\"", "\"")];
+        let skip_span =
+            |(start, end)| query.strip_prefix(start).map(|rest: &str| rest.split_once(end).unwrap_or_default().1);
+        query = delimiters.into_iter().find_map(skip_span).unwrap_or(&query[query.ceil_char_boundary(1)..]);
+    }
+    !query.is_empty()
+}
+
 impl PostgresSource {
     /// The inclusive end of an interval looks the same, but has its start beside it.
     fn has_offset_times(&self, cells: &[&str]) -> bool {
@@ -170,7 +181,7 @@ impl PostgresSource {
             column_names.iter().zip(&type_names).filter(|(_, name)| !NUMBER_TYPES.contains(&name.as_str()));
         let text_column_names = text_columns.map(|(name, _)| name.clone()).collect();
         let filter = match time_indexes[..] {
-            _ if query.contains("$1") && query.contains("$2") => String::new(),
+            _ if has_parameter(query, "$1") && has_parameter(query, "$2") => String::new(),
             [index] => format!("where c{index} >= $1 and c{index} < $2"),
             // A filter on another time, such as that of a correction, would lose or repeat rows.
             _ => bail!(
