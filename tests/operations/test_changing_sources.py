@@ -55,6 +55,25 @@ def test_correction_replaces_its_row_if_the_update_time_is_in_utc(deployment, ti
     assert fetch_rows(deployment, rows, settings) == 899
 
 
+@pytest.mark.parametrize(
+    "time_column", ["timestamp", pytest.param("time", marks=expect_open_bug("update-time-beside-a-renamed-time"))]
+)
+def test_new_row_with_the_update_time_of_an_expired_one_does_not_replace_it(deployment, time_column):
+    write_site(deployment, CAT_SOURCE)
+    task_path = deployment.root / "task/task.toml"
+    task_path.write_text(task_path.read_text().replace('"timestamp"', f'"{time_column}"'))
+    rows = [
+        {time_column: format_time(index, 0) + "Z", "updated": format_time(850 if index == 300 else index, 20) + "Z"}
+        | {name: value for name, value in row.items() if name != "timestamp"}
+        for index, row in enumerate(ROWS)
+    ]
+    write_export(deployment, rows[:800], ",")
+    assert count_transitions(deployment) == 799
+    write_export(deployment, rows[400:], ",")
+    transition_count = count_transitions(deployment)
+    assert_bug_is_fixed(transition_count == 899, f"the log has {transition_count} transitions")
+
+
 @pytest.mark.parametrize("change", ["expired", "dropped"])
 def test_correction_applies_to_a_row_that_an_earlier_file_keeps(deployment, change):
     rows = [dict(row) for row in ROWS]
