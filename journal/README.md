@@ -181,6 +181,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [corrected-unit-is-ignored](bugs/open/bug-corrected-unit-is-ignored.md): A corrected unit needs a setting
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
+- [earlier-file-keeps-integers](bugs/open/bug-earlier-file-keeps-integers.md): A copy in an earlier file can conflict with a later correction
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [far-shifted-quarter-without-roles](bugs/open/bug-far-shifted-quarter-without-roles.md): A quarter that logs its setpoints far too low can ruin the shared policy
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
@@ -193,6 +194,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [noise-hides-lasting-cost](bugs/open/bug-noise-hides-lasting-cost.md): Noise hides a cost that builds up over days (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
+- [postgres-p521-key-allows-no-tls](bugs/open/bug-postgres-p521-key-allows-no-tls.md): A PostgreSQL server with a P-521 key allows no TLS
 - [proposal-accepts-missing-interpreter](bugs/open/bug-proposal-accepts-missing-interpreter.md): `tasks propose` accepts a reference command that cannot start (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
@@ -208,6 +210,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [unlogged-combinations](bugs/open/bug-unlogged-combinations.md): The policy enters combinations that no site has logged
+- [update-time-beside-a-renamed-time](bugs/open/bug-update-time-beside-a-renamed-time.md): An update time can become the merge key if the task renames its time
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants may save less over a year than with release 0.3.0 (open)
 
 ## Fixed bugs: cluster
@@ -602,6 +605,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [column-type-change-rescales-stored-text](bugs/fixed/site/bug-column-type-change-rescales-stored-text.md): A column's new type changed the meaning of its stored text
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
+- [commented-parameters-disable-the-filter](bugs/fixed/site/bug-commented-parameters-disable-the-filter.md): Parameters in a comment disabled the period filter
 - [compressed-inbox-stops-site](bugs/fixed/site/bug-compressed-inbox-stops-site.md): Compressing an inbox's file into the log stopped the site
 - [constraint-effects-extract-rows](bugs/fixed/site/bug-constraint-effects-extract-rows.md): The ratio of two constraints' effects gave a row's value
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
@@ -611,6 +615,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
 - [corrected-unit-skips-older-files](bugs/fixed/site/bug-corrected-unit-skips-older-files.md): A confirmed unit applied only to the newest periods
+- [correction-after-new-delimiter-conflicts](bugs/fixed/site/bug-correction-after-new-delimiter-conflicts.md): A row in an earlier file conflicted with its later correction
 - [coverage-extracts-timed-rows](bugs/fixed/site/bug-coverage-extracts-timed-rows.md): An upload's coverage gave setpoints at chosen times
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
 - [cut-response-overwrites-value](bugs/fixed/site/bug-cut-response-overwrites-value.md): A response that ended within a number changed a stored value
@@ -619,6 +624,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [dropped-rows-stop-backups](bugs/fixed/site/bug-dropped-rows-stop-backups.md): Deleting a fetched file as advised stopped the backups
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
+- [earlier-update-time-becomes-the-key](bugs/fixed/site/bug-earlier-update-time-becomes-the-key.md): An update time in UTC became the merge key
 - [edited-source-stops-the-trial-measurement](bugs/fixed/site/bug-edited-source-stops-the-trial-measurement.md): After a failed edit of `[source]`, the trial was measured without the earlier rows
 - [eight-copies-exceed-upload-noise](bugs/fixed/site/bug-eight-copies-exceed-upload-noise.md): Eight copies of a row exceeded an upload's noise
 - [empty-mount-point-fails-audit](bugs/fixed/site/bug-empty-mount-point-fails-audit.md): A night with an unmounted disk failed every later audit
@@ -626,6 +632,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [ended-consent-keeps-monthly-totals](bugs/fixed/site/bug-ended-consent-keeps-monthly-totals.md): The cluster kept a plant's monthly totals after its consent ended
 - [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
 - [errors-quote-passwords](bugs/fixed/site/bug-errors-quote-passwords.md): Errors quoted a source's token and a proxy's password
+- [expired-quality-flag-drops-stored-rows](bugs/fixed/site/bug-expired-quality-flag-drops-stored-rows.md): An empty cell replaced a stored quality flag of text
 - [expired-values-replace-fetched-rows](bugs/fixed/site/bug-expired-values-replace-fetched-rows.md): Empty cells replaced stored values
 - [failed-slot-write-keeps-temporary-file](bugs/fixed/site/bug-failed-slot-write-keeps-temporary-file.md): A failed download kept a full disk's last bytes
 - [failed-source-edit-replaces-policy](bugs/fixed/site/bug-failed-source-edit-replaces-policy.md): After an edit of `[source]`, a failed fetch replaced the policy by one from a few rows
@@ -674,7 +681,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [merged-site-adopts-reversed-meter](bugs/fixed/site/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter
 - [mixed-time-spellings-duplicate-rows](bugs/fixed/site/bug-mixed-time-spellings-duplicate-rows.md): Tags that spelled one instant differently got duplicate rows
 - [moved-local-output-hangs](bugs/fixed/site/bug-moved-local-output-hangs.md): A moved output directory that needed its archive hung
+- [new-delimiter-and-column-block-corrections](bugs/fixed/site/bug-new-delimiter-and-column-block-corrections.md): A new delimiter with a dropped column blocked every correction
 - [new-delimiter-erases-stored-readings](bugs/fixed/site/bug-new-delimiter-erases-stored-readings.md): Under a new delimiter, a missing value erased stored readings
+- [new-delimiter-refuses-backups](bugs/fixed/site/bug-new-delimiter-refuses-backups.md): After a new delimiter, every backup reported lost rows
 - [new-delimiter-relabels-stored-readings](bugs/fixed/site/bug-new-delimiter-relabels-stored-readings.md): Under a new delimiter, another unit relabelled stored readings
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
 - [night-ends-before-clearance-applies](bugs/fixed/site/bug-night-ends-before-clearance-applies.md): A night without a release ended before its clearances applied
@@ -727,6 +736,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [reading-becomes-merge-key](bugs/fixed/site/bug-reading-becomes-merge-key.md): A reading became part of the merge key
 - [recorded-site-never-gets-new-column](bugs/fixed/site/bug-recorded-site-never-gets-new-column.md): A plant without a historian could never join a task with a new column
 - [recovery-and-site-copy-lose-hold](bugs/fixed/site/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site lost the plant's withdrawal
+- [refused-future-period-fails-every-fetch](bugs/fixed/site/bug-refused-future-period-fails-every-fetch.md): A command that refused a future period failed every fetch
 - [refused-restore-leaves-site-config](bugs/fixed/site/bug-refused-restore-leaves-site-config.md): A refused restore wrote a site's config as coordinator.toml
 - [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy

@@ -59,9 +59,8 @@ def test_correction_replaces_its_row_if_the_update_time_is_in_utc(deployment, ti
     "time_column", ["timestamp", pytest.param("time", marks=expect_open_bug("update-time-beside-a-renamed-time"))]
 )
 def test_new_row_with_the_update_time_of_an_expired_one_does_not_replace_it(deployment, time_column):
-    write_site(deployment, CAT_SOURCE)
-    task_path = deployment.root / "task/task.toml"
-    task_path.write_text(task_path.read_text().replace('"timestamp"', f'"{time_column}"'))
+    for path in [write_site(deployment, CAT_SOURCE) / "site.toml", deployment.root / "task/task.toml"]:
+        path.write_text(path.read_text().replace('"timestamp"', f'"{time_column}"'))
     rows = [
         {time_column: format_time(index, 0) + "Z", "updated": format_time(850 if index == 300 else index, 20) + "Z"}
         | {name: value for name, value in row.items() if name != "timestamp"}
