@@ -4,6 +4,7 @@ mod bundle;
 mod command;
 mod mounts;
 mod private_files;
+mod programs;
 mod sandbox;
 mod scheduling_filter;
 mod watchdog;

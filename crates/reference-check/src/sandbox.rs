@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::TaskBundle;
 use crate::mounts::{HAS_MOUNT_NAMESPACES, Mount, add_mounts};
+use crate::programs::require_program;
 use crate::scheduling_filter::SchedulingFilter;
 
 /// An older kernel enforces the rights that it knows. The first version already covers reading.
@@ -99,6 +100,13 @@ impl Sandbox {
         let copy = BundleCopy(directory.with_context(|| format!("cannot create a directory in {}", parent.display()))?);
         bundle.write_files(&copy.get_task_path())?;
         Ok(copy)
+    }
+
+    /// Returns why this machine cannot start the bundle's command, if its program or interpreter is missing.
+    pub fn find_missing_program(&self, bundle: &TaskBundle) -> Result<Option<anyhow::Error>> {
+        let Some(program) = bundle.get_task().reference.command.iter().flatten().next() else { return Ok(None) };
+        let copy = self.copy_bundle(bundle)?;
+        Ok(require_program(program, &copy.get_task_path()).err())
     }
 
     /// Fails if the kernel cannot confine a command, unless `allowed_paths` has `/`.

@@ -40,7 +40,7 @@ If the new check reproduces the previous version's score, the chain now continue
 ## Not built
 
 - Several tasks at once. `find_name_conflict`'s refusal is the only place that assumes one release, besides the ledger's unprefixed tables.
-- `tasks propose` does not run the command. A missing interpreter or a path that the sandbox denies shows only when a run starts.
+- `tasks propose` looks up the command's program and interpreter, but does not run it. A missing library or a path that the sandbox denies shows only when a run starts.
 - An agent checks proposals only between runs, and reads `site.toml` only at its start.
 - `sandbox.allowed_paths` grants writing too. A list of read-only paths would be tighter.
 - The handlers for a replaced check and for `has_false_evaluators` remain in the ledger, because entries of version 4 must replay.

@@ -58,7 +58,11 @@ async fn propose_task(
         // The comparison of `blake3::Hash` takes constant time.
         let is_approved = (approver.authority.as_ref().zip(approval))
             .is_some_and(|(authority, approval)| authority.approve_task(&archive) == approval.0);
-        TaskBundle::from_archive(&archive).map(|bundle| (bundle, is_approved)).map_err(Error::from_invalid_input)
+        let bundle = TaskBundle::from_archive(&archive).map_err(Error::from_invalid_input)?;
+        if is_approved {
+            require_installed_program(&approver, &bundle)?;
+        }
+        Ok::<_, Error>((bundle, is_approved))
     })
     .await?;
     let name = bundle.get_task().name.clone();
@@ -89,6 +93,17 @@ async fn propose_task(
     };
     coordinator.with_administrator(&administrator).propose_command(Command::Task(command)).await?;
     Ok(Json(revision))
+}
+
+/// Every replica needs the command's software, and only a replica accepts a new command.
+fn require_installed_program(coordinator: &Coordinator, bundle: &TaskBundle) -> Result<()> {
+    let result = coordinator.config.create_sandbox().find_missing_program(bundle);
+    let result = result.map_err(|error| Error::new(ErrorCode::Unavailable, format!("cannot copy the task: {error:#}")));
+    let Some(cause) = result? else { return Ok(()) };
+    Err(Error::from_invalid_input(format!(
+        "reference.command cannot start on the node {}: {cause}; correct it, or install its software on every replica",
+        coordinator.credentials.get_identity().name
+    )))
 }
 
 /// Returns the task that a proposal with `name` belongs to, and whether that task must be created.
