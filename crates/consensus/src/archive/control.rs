@@ -476,3 +476,38 @@ impl Consensus {
             .await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pessimist_ledger::BlobKind;
+    use pessimist_types::Hash;
+
+    use super::*;
+    use crate::tests::cluster::TestCluster;
+
+    #[tokio::test]
+    async fn only_the_current_leader_deletes_a_merge_state_that_its_ledger_lacks() {
+        let cluster = TestCluster::start_cluster(3, true).await;
+        let hash = Hash::digest_bytes(b"state");
+        // Returns whether the merge state remains.
+        let compact_archive = async |index: usize, session: &Session| {
+            let node = &cluster.get_node(index).node;
+            let leadership = Leadership { node, session, blob_source: &*cluster.hook, progress: Mutex::default() };
+            let history = History::open_epoch(&leadership.get_applied_state().attachment, 0).await.unwrap();
+            history.write_blob(BlobKind::MergeState, hash, "state".into()).await.unwrap();
+            leadership.delete_obsolete_objects(&history, 0).await.unwrap();
+            history.list_blobs(BlobKind::MergeState).await.unwrap().contains(&hash)
+        };
+        let former_leader = cluster.sort_by_leadership().await[0];
+        let session = cluster.get_node(former_leader).node.get_session().unwrap();
+        let delete_state = async || {
+            let leader = cluster.sort_by_leadership().await[0];
+            (!compact_archive(leader, &cluster.get_node(leader).node.get_session().unwrap()).await).then_some(())
+        };
+        cluster.wait_until("the leader deletes the merge state", delete_state).await;
+
+        cluster.isolate_node(former_leader);
+        cluster.commit_site((former_leader + 1) % 3, "site").await;
+        assert!(compact_archive(former_leader, &session).await);
+    }
+}

@@ -231,9 +231,17 @@ impl Leadership<'_> {
         self.write_snapshot(history, view, head.number + 1).await.map(Some)
     }
 
-    async fn delete_obsolete_objects(&self, history: &History, first_segment: u64) -> ArchiveResult<Option<Snapshot>> {
+    pub(super) async fn delete_obsolete_objects(
+        &self,
+        history: &History,
+        first_segment: u64,
+    ) -> ArchiveResult<Option<Snapshot>> {
         // The listing comes first, so that the ledger or the log names each listed merge state that is still needed.
         let mut merge_states = history.list_blobs(BlobKind::MergeState).await?;
+        // After a pause of this node, the listing can have a later leader's merge states, which its log lacks.
+        if self.session.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_err() {
+            merge_states.clear();
+        }
         let (storage, view) = (&self.session.storage, self.session.storage.state_machine.create_view()?);
         let first_index = view.get_applied_state()?.last_log_id.map_or(0, |log_id| log_id.index);
         let named = list_named_blobs(&storage.log.list_entries(first_index..=u64::MAX));

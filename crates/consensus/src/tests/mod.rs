@@ -2,7 +2,7 @@
 
 mod archive;
 mod bounds;
-mod cluster;
+pub mod cluster;
 mod copies;
 mod epochs;
 mod first_start;
