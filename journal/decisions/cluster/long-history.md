@@ -16,7 +16,7 @@ version's upload list and evidence. The file is a blob like a model, so repair, 
 | Layout | One compressed stream, or blocks | Blocks of 32 kB with their hashes in an index. A page of one site's uploads reads a thousand files |
 | When a new replica votes | With all files, or once a majority has them | A majority. 19 GB take 150 s at 1 Gbit/s. Replacing one disk after another stays safe, since each promotion waits for that majority |
 | Verification | At each start, or rolling | Rolling, all in a day. Membership changes only list the files |
-| Deletion of uncommitted files | As for models | Never. That rule needs a command that expires with its round, and a move has none. A retry writes the same file |
+| Deletion of uncommitted files | As for models | Only once the round's committed file has all of their rows. The models' rule needs a command that expires with its round, and a move has none. A retry usually writes the same file |
 
 **Measured** with `benchmarks.scaling.year` on 32 cores of an AMD EPYC, on loopback with a warm page cache, during a run of 15,000 sites.
 All sites took part only in the history's last 120 rounds, and 8 before. The ledger is thus that of a full year, but the files

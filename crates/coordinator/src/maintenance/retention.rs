@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{HISTORY_MAGIC, Queries, StoreResult, TaskQueries};
+use pessimist_ledger::{HISTORY_MAGIC, HistoryQueries, Queries, StoreResult, TaskQueries};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_types::UploadStatus;
 
@@ -115,7 +115,10 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
             hashes.retain(|hash| matches!(ledger.get_blob(*hash), Ok(None)));
             Ok(())
         })?;
-        hashes.retain(|hash| !is_history_file(&marker.blobs.get_path(BlobKey::for_version(*hash))));
+        hashes.retain(|hash| {
+            let path = marker.blobs.get_path(BlobKey::for_version(*hash));
+            !is_history_file(&path) || is_superseded(&marker, &path)
+        });
         marker.blobs.mark_version_blobs(&hashes);
         Ok::<_, Error>(hashes)
     })
@@ -148,7 +151,16 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
     .await
 }
 
-/// A history file is never deleted: its move can commit in any later round, and a recovery may have lost its records.
+/// Any other history file stays: its move can commit in any later round, and a recovery may have lost its records.
+fn is_superseded(coordinator: &Coordinator, history_path: &Path) -> bool {
+    let Ok(bytes) = std::fs::read(history_path) else { return false };
+    let has_all_rows = |ledger: &TaskLedger| {
+        let mut tasks = ledger.list_task_ids()?.into_iter();
+        Ok(tasks.any(|task| ledger.select_task(task).is_history_file_superseded(&bytes) == Ok(true)))
+    };
+    coordinator.read_ledger(has_all_rows).unwrap_or(false)
+}
+
 fn is_history_file(path: &Path) -> bool {
     let mut magic = [0; HISTORY_MAGIC.len()];
     match File::open(path).and_then(|mut file| file.read_exact(&mut magic)) {

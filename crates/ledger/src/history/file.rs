@@ -6,6 +6,7 @@
 use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::decode_record_prefix;
 use crate::{Entry, StoreError, StoreResult, decode_value, encode_value};
 
 /// The first bytes of a history file. Those of no other blob are equal to them.
@@ -88,6 +89,21 @@ impl HistoryFile {
         let (hash, index) = (Hash::digest_bytes(&bytes), FileRange::from_bytes(MAGIC.len(), &index));
         let file = Self { round, hash, index, rows_hash: digest_rows(rows) };
         file.decode_rows(&bytes).map(|_| (file, bytes))
+    }
+
+    /// Like [`Self::scan_rows`], for the `bytes` of a file that the ledger does not name.
+    pub(crate) fn scan_unlisted_rows(bytes: &[u8], start: &[u8], end: &[u8]) -> StoreResult<Vec<Entry>> {
+        let (hash, body) = (Hash::digest_bytes(bytes), bytes.strip_prefix(&MAGIC).unwrap_or_default());
+        let index_length = encode_value(&decode_record_prefix::<Index>(body)?).len();
+        let index = FileRange::from_bytes(MAGIC.len(), body.get(..index_length).unwrap_or_default());
+        // A scan uses neither `round` nor `rows_hash`.
+        let file = Self { round: 0, hash, index, rows_hash: hash };
+        file.scan_rows(
+            |range| range.extract_bytes(bytes).ok_or(StoreError::MissingHistory(hash)),
+            start,
+            end,
+            usize::MAX,
+        )
     }
 
     /// Returns all rows in `bytes`, which are the whole file.

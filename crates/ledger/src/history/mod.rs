@@ -6,7 +6,7 @@
 
 mod file;
 
-use pessimist_types::{SiteId, Upload, UploadStatus};
+use pessimist_types::{Hash, SiteId, Upload, UploadStatus};
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::file::digest_rows;
@@ -106,6 +106,17 @@ pub trait HistoryQueries: ReadStore {
     /// Returns the file for `Command::MoveRound` with its bytes, or `None` while the round's rows can still change.
     fn create_history_file(&self, round: &Round) -> StoreResult<Option<(HistoryFile, Vec<u8>)>> {
         list_movable_rows(self, round)?.map(|rows| HistoryFile::encode_file(round.round, &rows)).transpose()
+    }
+
+    /// Tells whether the round of the history file in `bytes` was moved to another file that has all of its rows.
+    fn is_history_file_superseded(&self, bytes: &[u8]) -> StoreResult<bool> {
+        let [start, end] = [0, u64::MAX].map(|round| ROUNDS.encode_key(&round));
+        let Some((_, value)) = HistoryFile::scan_unlisted_rows(bytes, &start, &end)?.pop() else { return Ok(false) };
+        let file = HISTORY_FILES.get_record(self, &decode_value::<Round>(&value)?.round)?;
+        let Some(file) = file.filter(|file| file.hash != Hash::digest_bytes(bytes)) else { return Ok(false) };
+        let moved_rows = file.scan_rows(|range| self.read_history(file.hash, range), &[], &[u8::MAX], usize::MAX)?;
+        let rows = HistoryFile::scan_unlisted_rows(bytes, &[], &[u8::MAX])?;
+        Ok(rows.iter().all(|row| moved_rows.binary_search(row).is_ok()))
     }
 
     /// The ledger itself then has only those uploads for `round` that arrived, and were rejected, after the move.

@@ -184,3 +184,40 @@ fn round_stays_while_it_can_change_or_a_voter_lacks_its_file() {
     assert!(uploads.iter().map(|upload| upload.receipt.site.clone()).eq((0..5).map(get_site_id)));
     assert_eq!((uploads[3].reason, store.list_uploads(None, 5).unwrap()), (Some(RejectionReason::Stale), uploads));
 }
+
+#[test]
+fn uncommitted_file_is_superseded_only_by_a_readable_file_with_all_of_its_rows() {
+    let mut ledger = Harness::with_open_round(5);
+    for score in [101.0, 102.0, 103.0] {
+        ledger.complete_round(0..3, score);
+    }
+    let (early_move, early_bytes) = create_move(&ledger.store, &[1, 2, 3]).unwrap();
+    let mut recovered_rows = ledger.store.clone();
+    ledger.record_upload(4, 1);
+    let (_, late_bytes) = create_move(&ledger.store, &[1, 2, 3]).unwrap();
+    assert_eq!(ledger.store.is_history_file_superseded(&early_bytes), Ok(false));
+    let store = move_rounds(&mut ledger);
+    assert_eq!(store.is_history_file_superseded(&early_bytes), Ok(true));
+    assert_eq!(store.is_history_file_superseded(&late_bytes), Ok(false));
+    assert!(ledger.store.is_history_file_superseded(&early_bytes).is_err(), "the committed file is missing");
+    assert!((0..early_bytes.len()).all(|length| store.is_history_file_superseded(&early_bytes[..length]).is_err()));
+
+    // A recovery has lost the late upload, so only the uncommitted file has it.
+    apply_command(&mut recovered_rows, early_move).unwrap();
+    let store =
+        StoreWithFiles { rows: recovered_rows, files: [(Hash::digest_bytes(&early_bytes), early_bytes)].into() };
+    assert_eq!((store.is_round_moved(1), store.is_history_file_superseded(&late_bytes)), (Ok(true), Ok(false)));
+}
+
+/// See `journal/bugs/open/bug-history-grows-without-bound.md`.
+#[test]
+#[should_panic(expected = "the round stays in the ledger")]
+fn round_moves_while_one_of_three_voters_is_down() {
+    let mut ledger = Harness::with_open_round(5);
+    for score in [101.0, 102.0, 103.0] {
+        ledger.complete_round(0..3, score);
+    }
+    let (command, _) = create_move(&ledger.store, &[1, 2]).unwrap();
+    apply_command(&mut ledger.store, command).unwrap();
+    assert!(ledger.store.is_round_moved(1).unwrap(), "the round stays in the ledger");
+}
