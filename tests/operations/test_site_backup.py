@@ -289,11 +289,21 @@ def test_backup_is_not_replaced_after_a_state_was_damaged_or_started_anew(cluste
     cluster.run_command("backup", "../backup", *CONFIG, machine="north")
 
 
+def create_shared_backup(cluster):
+    """Release 0.4.0 let a site begin its backups in the cluster's backup directory. Both still update such a one."""
+    cluster.run_command("backup", "../backup", "--config", "coordinator.toml", machine="a")
+    assert "holds a cluster's backup" in get_error(cluster, "backup", "../backup")
+    assert not (cluster.root / "backup/site.zip").exists()
+    cluster.run_command("backup", "../site-backup", *CONFIG, machine="north")
+    shutil.move(cluster.root / "site-backup/site.zip", cluster.root / "backup")
+    for machine, config in (("a", "coordinator.toml"), ("north", "site.toml")):
+        cluster.run_command("backup", "../backup", "--config", config, machine=machine)
+
+
 def test_directory_with_backups_of_a_cluster_and_a_site_restores_both(cluster):
     cluster.add_site("north")
     cluster.complete_run()
-    for machine, config in (("a", "coordinator.toml"), ("north", "site.toml")):
-        cluster.run_command("backup", "../backup", "--config", config, machine=machine)
+    create_shared_backup(cluster)
     cluster.kill_processes()
     for machine in ("a", "north"):
         shutil.rmtree(cluster.root / machine / "data")
@@ -317,8 +327,7 @@ def test_refused_restore_writes_no_config(cluster):
 def test_absent_config_of_a_replica_does_not_select_the_backup_of_a_site(cluster):
     cluster.prepare_site("north")
     cluster.enrol_site("north").check_returncode()
-    for machine, config in (("a", "coordinator.toml"), ("north", "site.toml")):
-        cluster.run_command("backup", "../backup", "--config", config, machine=machine)
+    create_shared_backup(cluster)
     directory = cluster.root / "new"
     directory.mkdir()
     result = cluster.run_process("restore", "../backup", "--config", "coordinator.toml", machine="new")

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-use pessimist_import::{PlantConfig, RowReader, normalize_column_name, normalize_name};
+use pessimist_import::{ImportError, PlantConfig, RowReader, normalize_column_name, normalize_name};
 use pessimist_site_store::{COST_COLUMNS_FILE, SiteConfig, list_cost_names, list_shared_columns, read_cost_columns};
 use pessimist_task::Task;
 use pessimist_task::disclosure::{compute_approval_id, find_disclosure_risk};
@@ -16,7 +16,11 @@ pub const ANY_TASK: &str = "*";
 
 /// Returns the settings with which the agent of `config` would import `task`, or its reason to refuse that task.
 pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Result<PlantConfig> {
-    restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
+    restrict_plant_config(config, task).map_err(|problem| match problem.cause.is::<ImportError>() {
+        // The summary of an import error only refers to `check-log`, which calls this.
+        true => problem.cause,
+        false => problem.cause.context(problem.summary),
+    })
 }
 
 pub(crate) fn is_approved(config: &SiteConfig, task: &Task) -> bool {
@@ -101,5 +105,22 @@ mod tests {
         restrict_plant_config(&create_config("Gas (Flow)", "Gas (price)"), &task).unwrap();
         let problem = restrict_plant_config(&create_config("Gas (Price)", "Tariff"), &task).unwrap_err();
         assert!(problem.summary.contains("cost column (outflow)"), "{problem:?}");
+    }
+
+    #[test]
+    fn invalid_format_is_reported_without_the_summary_for_the_cluster() {
+        let text = "name = 'tank'
+            step_seconds = 300
+            discount = 0.9
+            observations = [{ name = 'level', min = 0, max = 100 }]
+            actions = [{ name = 'inflow', min = 0, max = 100 }]
+            columns.reward = 'reward'";
+        let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
+        let config = toml::from_str("shared_columns = ['level', 'inflow', 'reward']").unwrap();
+        let mut config = SiteConfig { data_directory: directory.path().into(), ..config };
+        record_cost_columns(&config, &task).unwrap();
+        config.format = toml::from_str("time_zone = 'No/Zone'").unwrap();
+        let message = format!("{:#}", create_training_config(&config, &task).unwrap_err());
+        assert!(message.contains("No/Zone") && !message.contains("check-log"), "{message}");
     }
 }

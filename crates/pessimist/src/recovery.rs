@@ -57,6 +57,10 @@ fn is_site_config(path: &Path) -> Option<bool> {
     Some(!table.contains_key("nodes") && !table.contains_key("raft_listen_address"))
 }
 
+fn is_cluster_backup(directory: &Path) -> bool {
+    directory.join("blobs").exists()
+}
+
 fn describe_omitted_paths(header: &site_backup::BackupHeader) -> String {
     let describe_path =
         |path: &PathBuf| format!("\nThe backup omits {}, which is outside the directory of site.toml.", path.display());
@@ -64,6 +68,12 @@ fn describe_omitted_paths(header: &site_backup::BackupHeader) -> String {
 }
 
 fn back_up_site(directory: &Path, Machine { config, output }: &Machine) -> anyhow::Result<()> {
+    // A scheduled backup that already shares the directory must go on.
+    ensure!(
+        !is_cluster_backup(directory) || site_backup::is_site_backup(directory),
+        "{} holds a cluster's backup, and a site's has an unencrypted private key; back up to another directory",
+        directory.display()
+    );
     let header = site_backup::create_backup(config, directory)?;
     output.print_result(&header, || {
         format!(
@@ -101,9 +111,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 );
                 // Release 0.3.0 restored a cluster with this command, so only the conventional name selects the site.
                 ensure!(
-                    machine.config.exists()
-                        || machine.config.ends_with("site.toml")
-                        || !directory.join("blobs").exists(),
+                    machine.config.exists() || machine.config.ends_with("site.toml") || !is_cluster_backup(&directory),
                     "{} does not exist, and {} also holds a cluster's backup; run `pessimist recover`, or set --config \
                      to a file named site.toml",
                     machine.config.display(),

@@ -14,6 +14,8 @@ use crate::output::Output;
 
 /// In the operator's credentials directory. It has one line for each revoked identity that `keys` or `status` has seen.
 const REVOCATIONS_FILE: &str = "listed-revocations.txt";
+/// In the cluster directory. It has one line for each identity that `cluster issue` has granted or replaced.
+const ISSUED_IDENTITIES_FILE: &str = "authority/issued-identities.txt";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -48,10 +50,13 @@ impl From<IssuedRole> for Role {
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     if let Command::Revoke { role, name } = command {
         let role = Role::from(role);
-        if role == Role::Node {
-            remove_member(client, &name, false).await?;
+        let was_member = role == Role::Node && remove_member(client, &name, false).await?;
+        let identity = Identity::new(role, name);
+        // Credentials are issued offline, so a key that is unknown here can exist, and must be revocable.
+        client.revoke_identity(&identity).await?;
+        if !was_member {
+            warn_of_unknown_identity(client, &identity);
         }
-        client.revoke_identity(&Identity::new(role, name)).await?;
         if role == Role::Node {
             eprintln!("If its keys may be stolen, also run `pessimist cluster rotate-authority`.");
         }
@@ -60,6 +65,41 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
     output.print_result(&identities, || {
         format!("Revoked: {}.", if identities.is_empty() { "none".into() } else { identities.join(", ") })
     })
+}
+
+fn warn_of_unknown_identity(client: &Client, identity: &Identity) {
+    let cluster_path = client.get_credentials().get_directory().map(|directory| directory.join(".."));
+    let identities = cluster_path.map(|path| list_issued_identities(&path)).unwrap_or_default();
+    if !identities.contains(&identity.to_string()) {
+        let known_keys = match identities.is_empty() {
+            true => "Only the cluster directory lists the issued keys".into(),
+            false => format!("The cluster directory lists: {}", Vec::from_iter(identities).join(", ")),
+        };
+        eprintln!(
+            "warning: no key of {identity} is known here; if the role or the name is mistyped, the key that you meant \
+             still works. {known_keys}."
+        );
+    }
+}
+
+fn list_issued_identities(cluster_path: &Path) -> BTreeSet<String> {
+    let text = fs::read_to_string(cluster_path.join(ISSUED_IDENTITIES_FILE)).unwrap_or_default();
+    let directories = list_credentials_directories(cluster_path).unwrap_or_default().into_iter();
+    let credentials =
+        directories.filter_map(|directory| Credentials::load_directory(&cluster_path.join(directory)).ok());
+    credentials
+        .map(|credentials| credentials.get_identity().to_string())
+        .chain(text.lines().map(String::from))
+        .collect()
+}
+
+/// Call it before the credentials are written, since they can replace others in the cluster directory.
+pub fn record_issued_identity(cluster_path: &Path, identity: &Identity) {
+    let mut identities = list_issued_identities(cluster_path);
+    identities.insert(identity.to_string());
+    let text = Vec::from_iter(identities).join("\n");
+    // The cluster directory may be read-only.
+    write_atomically(&cluster_path.join(ISSUED_IDENTITIES_FILE), text.as_bytes(), PRIVATE_MODE).ok();
 }
 
 /// Returns the revoked identities, and adds them to the copy that a recovery and a rotation of a stopped cluster read.

@@ -14,7 +14,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
-use super::keys::{IssuedRole, list_known_revocations};
+use super::keys::{IssuedRole, list_known_revocations, record_issued_identity};
 use super::members::{Members, fetch_last_decision, fetch_revoked_identities, find_members, list_api_addresses};
 use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
@@ -171,7 +171,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 role.into()
             };
             let members = find_members(&cluster.path, &cluster.authority, proxy)?;
-            cluster.issue_member_credentials(&credentials, &Identity::new(role, name), &members)?;
+            let identity = Identity::new(role, name);
+            record_issued_identity(&cluster.path, &identity);
+            cluster.issue_member_credentials(&credentials, &identity, &members)?;
             vec![credentials]
         }
     })

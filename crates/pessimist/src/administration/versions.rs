@@ -115,8 +115,9 @@ fn format_versions(versions: &[Version]) -> String {
     let rows = versions.iter().zip(rescale_scores(versions)).map(|(Version { hash, manifest }, score)| {
         [
             manifest.version.to_string(),
-            format_variant(manifest.kind),
-            manifest.run.to_string(),
+            manifest.source_version.map_or_else(|| format_variant(manifest.kind), |source| format!("copy of {source}")),
+            // A copy's manifest has the run of its source, and not the run that it begins.
+            format_option(manifest.source_version.is_none().then_some(manifest.run)),
             format_option(manifest.round),
             format_score(score),
             format!("{}/{}", manifest.upload_count, manifest.active_site_count),
@@ -151,4 +152,22 @@ pub fn list_uploads(UploadsArguments { site, round, limit, session }: UploadsArg
         let header = ["site", "round", "received", "hash", "status", "version", "reason"];
         output.print_result(&uploads, || format_table(header, rows))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use pessimist_ledger::Manifest;
+
+    use super::*;
+
+    #[test]
+    fn copy_names_its_source_instead_of_the_run_of_that_source() {
+        let list_cells = |source_version| {
+            let manifest = Manifest { version: 9, run: 1, source_version, ..Manifest::default() };
+            let table = format_versions(&[Version { hash: manifest.task_hash, manifest }]);
+            table.lines().nth(1).unwrap().split_whitespace().map(String::from).collect::<Vec<_>>()
+        };
+        assert_eq!(list_cells(None)[..3], ["9", "initial", "1"]);
+        assert_eq!(list_cells(Some(4))[..5], ["9", "copy", "of", "4", "-"]);
+    }
 }
