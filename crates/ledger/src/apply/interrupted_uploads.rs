@@ -81,7 +81,7 @@ impl Ledger<'_> {
         };
         let Some(resolution) = resolution else { return Ok(()) };
         let previous_round = site.statistics.last_upload_round.replace(receipt.round);
-        site.statistics.last_upload_at_ms = Some(receipt.received_at_ms);
+        // `last_upload_at_ms` stays, since a false `received_at_ms` would hide a silent site from the alerts.
         SITES.put_record(self.store, &site.id, &site)?;
         let status = UploadStatus::Pending;
         let upload = Upload { receipt, status, version: None, reason: None, detail: None, previous_round };

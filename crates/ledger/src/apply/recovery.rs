@@ -567,7 +567,12 @@ impl Ledger<'_> {
                 let epoch = ledger.state.epoch;
                 ledger.state.last_round = last_round.max(u64::from(progress.has_lost_rounds) * epoch * EPOCH_STRIDE);
                 if rule_revision >= 1 {
-                    let last_round = if has_fork { 0 } else { last_round };
+                    // During a run, the archive can have missed an upload whose site has not learned of the outage.
+                    let is_interrupted = RUNS.get_record(ledger.store, &ledger.state.last_run)?.is_some_and(|run| {
+                        run.status == RunStatus::Running || run.detail.as_deref() == Some(CANCELLATION_DETAIL)
+                    });
+                    let has_all_uploads = progress.is_source_complete && !is_interrupted;
+                    let last_round = if has_fork || has_all_uploads { 0 } else { last_round };
                     ledger.update_task_recovery(|recovery| recovery.last_recovered_round = last_round)?;
                 }
                 if !is_gapless {

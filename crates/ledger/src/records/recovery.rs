@@ -234,7 +234,8 @@ pub(crate) struct TaskRecovery {
     pub has_unknown_release: bool,
     /// See `Lease::lost_judgement`.
     pub lost_judgement: Option<Judgement>,
-    /// The last round of the recovered history, or 0 if a fork may have used the number of a round twice.
+    /// The last round of the recovered history. It is 0 if the source has every upload, or if a fork may have used the
+    /// number of a round twice.
     #[serde(default, with = "AddedField::<104>")]
     pub last_recovered_round: u64,
 }

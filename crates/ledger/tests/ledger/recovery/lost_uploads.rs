@@ -62,3 +62,27 @@ fn site_returns_no_upload_for_a_number_that_an_earlier_recovery_has_skipped() {
     return_uploads(&mut ledger, &[last.clone(), rejected]);
     assert_eq!((ledger.store.get_upload(&get_site_id(0), 500).unwrap(), list_uploads(&ledger).remove(0)), (None, last));
 }
+
+#[test]
+fn site_adds_no_upload_to_a_complete_archive_without_an_active_run() {
+    let mut archived = create_backup();
+    archived.start_run("task", 1);
+    archived.open_round();
+    archived.complete_round(1..3, 103.0);
+    let (last, round) = (list_uploads(&archived).remove(0), archived.get_state().last_round);
+    let (receipt, reason) = (Receipt { round, ..last.receipt.clone() }, Some(RejectionReason::Stale));
+    let upload = Upload { receipt, status: UploadStatus::Rejected, version: None, reason, ..last };
+    for (source, is_accepted) in [(SourceKind::Backup, true), (SourceKind::SealedArchive, false)] {
+        let (mut ledger, now_ms, rule_revision) = (archived.clone(), archived.now_ms, RECOVERY_RULE_REVISION);
+        ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms, rule_revision });
+        ledger.return_copies(&poll_sites(&archived, 0..3), true);
+        ledger.finish_recovery(false);
+        let receipt = Receipt { received_at_ms: u64::MAX, ..upload.receipt.clone() };
+        return_uploads(&mut ledger, &[Upload { receipt, ..upload.clone() }]);
+        assert_eq!(ledger.store.get_upload(&get_site_id(0), round).unwrap().is_some(), is_accepted);
+        assert_eq!(
+            get_site(&ledger, 0).statistics.last_upload_at_ms,
+            get_site(&archived, 0).statistics.last_upload_at_ms
+        );
+    }
+}
