@@ -11,7 +11,7 @@ use crate::files::{check_file_name, strip_log_extensions};
 
 /// The most that a file may expand. Historians' text compresses 5 to 50 times. Deflate reaches 1,032, and nested
 /// archives multiply that.
-const MAX_EXPANSION_FACTOR: u64 = 200;
+pub(super) const MAX_EXPANSION_FACTOR: u64 = 200;
 /// A small file may expand to this size whatever the factor.
 const MIN_EXPANSION_BYTES: u64 = 16 << 20;
 /// The deepest nesting of archives. It allows a workbook in a day's zip archive, in a month's, in a .tar.gz backup.

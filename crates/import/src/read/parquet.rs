@@ -10,13 +10,19 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::Type;
 
 use super::arrays::simplify_array;
+use super::container::MAX_EXPANSION_FACTOR;
 use super::layout::Layout;
 use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, Source};
 use crate::ImportError;
 use crate::settings::Settings;
 
+/// One column of a batch may have this size whatever the file's, which allows 32 kB in every cell.
+const MIN_COLUMN_BYTES: u64 = 64 << 20;
+
 pub(crate) struct ParquetFile {
     name: String,
+    /// The size limit of one column of a batch. A dictionary lets a small file repeat a huge text in every row.
+    max_column_bytes: u64,
     builder: ParquetRecordBatchReaderBuilder<File>,
     /// `format.int96_is_utc`.
     is_int96_utc: Option<bool>,
@@ -24,8 +30,10 @@ pub(crate) struct ParquetFile {
 
 impl ParquetFile {
     pub fn open_file(file: File, name: &str) -> Result<Self, ImportError> {
+        let file_bytes = file.metadata().map_err(|error| ImportError::from_unreadable_file(name, error))?.len();
+        let max_column_bytes = MIN_COLUMN_BYTES.max(file_bytes.saturating_mul(MAX_EXPANSION_FACTOR));
         let builder = call_decoder(name, || ParquetRecordBatchReaderBuilder::try_new(file))?;
-        Ok(Self { name: name.into(), builder, is_int96_utc: None })
+        Ok(Self { name: name.into(), max_column_bytes, builder, is_int96_utc: None })
     }
 
     pub fn count_rows(&self) -> u64 {
@@ -92,7 +100,7 @@ impl ParquetFile {
         columns: Vec<usize>,
     ) -> Result<impl Iterator<Item = Result<Vec<ArrayRef>, ImportError>>, ImportError> {
         let has_utc_int96 = self.is_int96_utc.unwrap_or_else(|| self.has_utc_int96());
-        let Self { name, builder, .. } = self;
+        let Self { name, builder, max_column_bytes, .. } = self;
         let projection = ProjectionMask::roots(builder.parquet_schema(), columns);
         let mut reader =
             call_decoder(&name, || builder.with_projection(projection).with_batch_size(BATCH_ROW_COUNT).build())?;
@@ -101,7 +109,14 @@ impl ParquetFile {
             let columns = batch.columns().iter().map(|column| simplify_array(column, has_utc_int96));
             columns.collect::<Result<_, _>>().map(Some)
         };
-        Ok(std::iter::from_fn(move || call_decoder(&name, &mut read_batch).transpose()))
+        let is_too_large = move |column: &ArrayRef| column.get_buffer_memory_size() as u64 > max_column_bytes;
+        Ok(std::iter::from_fn(move || match call_decoder::<Option<Vec<_>>, _>(&name, &mut read_batch) {
+            Ok(Some(columns)) if columns.iter().any(is_too_large) => {
+                let cause = format!("a column's text expands to over {MAX_EXPANSION_FACTOR} times the file's size");
+                Some(Err(ImportError::from_unreadable_file(&name, cause)))
+            }
+            result => result.transpose(),
+        }))
     }
 
     /// Impala stores the local time in INT96. pyarrow stores UTC for a column with a zone, which only its schema shows.

@@ -188,3 +188,22 @@ fn corrupt_files_never_panic() {
     let error_count = (4..bytes.len()).filter(|&index| import_file(corrupt_byte(index), "").is_err()).count();
     assert!(error_count > 100, "{error_count}");
 }
+
+#[test]
+fn huge_text_that_a_dictionary_repeats_in_every_row_is_refused() {
+    let encode_notes = |byte_count| {
+        let mut columns: Vec<(&str, ArrayRef)> = Vec::new();
+        let times = (0..1024).map(|step| START_SECONDS + 300 * step);
+        columns.push(("timestamp", Arc::new(Int64Array::from_iter_values(times))));
+        for name in ["outdoor_temperature", "load", "setpoint", "reward"] {
+            let values = create_values(columns.len() - 1);
+            let indexes = UInt32Array::from_iter_values((0..1024).map(|row| row % 4));
+            columns.push((name, Arc::new(DictionaryArray::new(indexes, values))));
+        }
+        let note = "x".repeat(byte_count);
+        columns.push(("note", Arc::new(StringArray::from_iter_values(std::iter::repeat_n(&note, 1024)))));
+        encode_parquet(&columns, Compression::SNAPPY)
+    };
+    assert_eq!(import_file(encode_notes(10_000), "").unwrap().0.count_rows(), 1024);
+    assert_refused(encode_notes(100_000), "", &["log0.csv", "expands to over 200 times"]);
+}
