@@ -187,6 +187,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [gradient-ratio-gives-private-price](bugs/open/bug-gradient-ratio-gives-private-price.md): The ratio of two gradients gives a private price
+- [history-grows-without-bound](bugs/open/bug-history-grows-without-bound.md): Some costs grow with the history, or while a replica is down
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [leader-cannot-replicate-behind-proxy](bugs/open/bug-leader-cannot-replicate-behind-proxy.md): A leader whose large Raft messages are lost behind a proxy keeps leading
 - [learned-policy-exceeds-fortnight-bound](bugs/open/bug-learned-policy-exceeds-fortnight-bound.md): A learned policy can lose over 5% in a fortnight (open)
@@ -195,7 +196,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [postgres-p521-key-allows-no-tls](bugs/open/bug-postgres-p521-key-allows-no-tls.md): A PostgreSQL server with a P-521 key allows no TLS
-- [proposal-accepts-missing-interpreter](bugs/open/bug-proposal-accepts-missing-interpreter.md): `tasks propose` accepts a reference command that cannot start (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
@@ -211,6 +211,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [unlogged-combinations](bugs/open/bug-unlogged-combinations.md): The policy enters combinations that no site has logged
 - [update-time-beside-a-renamed-time](bugs/open/bug-update-time-beside-a-renamed-time.md): An update time can become the merge key if the task renames its time
+- [worker-key-commits-reference-command](bugs/open/bug-worker-key-commits-reference-command.md): A worker's key can commit a reference command
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants may save less over a year than with release 0.3.0 (open)
 
 ## Fixed bugs: cluster
@@ -262,6 +263,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [check-that-fills-disk-never-fails](bugs/fixed/cluster/bug-check-that-fills-disk-never-fails.md): A reference command that filled the disk was repeated for ever
 - [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
 - [copied-directories](bugs/fixed/cluster/bug-copied-directories.md): A copy of a directory passed for its original
+- [copy-listed-with-earlier-run](bugs/fixed/cluster/bug-copy-listed-with-earlier-run.md): `versions list` gave an experiment's first version an earlier run
 - [copy-sampler-misses-pending-uploads](bugs/fixed/cluster/bug-copy-sampler-misses-pending-uploads.md): The fault test's sampler missed pending uploads under load
 - [corrupt-task-files-not-replaced](bugs/fixed/cluster/bug-corrupt-task-files-not-replaced.md): A corrupt copy of a task's files was deleted and not replaced
 - [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
@@ -367,6 +369,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [min-grace-waits-for-dead-site](bugs/fixed/cluster/bug-min-grace-waits-for-dead-site.md): Every round waited the whole minimum grace for a site that had never sent a heartbeat
 - [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
 - [missed-ping-restarts-slow-check](bugs/fixed/cluster/bug-missed-ping-restarts-slow-check.md): One missed ping restarted a follower's reference command
+- [mistyped-revocation-looks-successful](bugs/fixed/cluster/bug-mistyped-revocation-looks-successful.md): `keys revoke` reported success for a mistyped name
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
 - [moved-replica-votes-twice](bugs/fixed/cluster/bug-moved-replica-votes-twice.md): A moved replica and its original both voted
@@ -394,12 +397,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [override-omits-slow-survivor](bugs/fixed/cluster/bug-override-omits-slow-survivor.md): An override omitted a survivor that answered late
 - [override-publishes-uncommitted-version](bugs/fixed/cluster/bug-override-publishes-uncommitted-version.md): An override gave a published version a second hash (override-publishes-uncommitted-version)
 - [oversized-entry-stalls-cluster](bugs/fixed/cluster/bug-oversized-entry-stalls-cluster.md): One oversized request stopped all commits, also after a restart
+- [paused-leader-deletes-merge-state](bugs/fixed/cluster/bug-paused-leader-deletes-merge-state.md): A former leader could delete the archive's current merge state
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
 - [per-site-constraint-keeps-policy](bugs/fixed/cluster/bug-per-site-constraint-keeps-policy.md): A constraint that became `per_site` started no new policy
 - [pilot-alarm-lost-on-broken-link](bugs/fixed/cluster/bug-pilot-alarm-lost-on-broken-link.md): One broken link hid a pilot's alarm from the leader
 - [ping-backlog-never-drains](bugs/fixed/cluster/bug-ping-backlog-never-drains.md): After one missed ping, the replicas kept counting each other as unreachable
 - [ping-timeout-below-connection-setup](bugs/fixed/cluster/bug-ping-timeout-below-connection-setup.md): With round trips of 0.4 s, an idle cluster changed its leader without end
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
+- [proposal-accepts-missing-interpreter](bugs/fixed/cluster/bug-proposal-accepts-missing-interpreter.md): `tasks propose` accepted a reference command that could not start
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
 - [raft-log-exposes-archive-key](bugs/fixed/cluster/bug-raft-log-exposes-archive-key.md): A replica's Raft log gave the archive's key to every local user
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
@@ -507,6 +512,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [shared-uplink-collapses-uploads](bugs/fixed/cluster/bug-shared-uplink-collapses-uploads.md): Hosted sites that shared a slow uplink stalled their uploads
 - [signing-key-not-rotated](bugs/fixed/cluster/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8)
 - [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages
+- [site-adds-records-to-complete-archive](bugs/fixed/cluster/bug-site-adds-records-to-complete-archive.md): After a recovery that lost nothing, a site could add uploads that it never sent
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
 - [site-can-grow-files-without-limit](bugs/fixed/cluster/bug-site-can-grow-files-without-limit.md): A site's holds, a command's output and a viewer's downloads had no bound
@@ -539,6 +545,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [status-fails-with-read-only-credentials](bugs/fixed/cluster/bug-status-fails-with-read-only-credentials.md): With read-only credentials, `status` failed once a node was added
 - [status-false-after-restore](bugs/fixed/cluster/bug-status-false-after-restore.md): After a restore, `status` said that no site was merged
 - [status-misreports-undone-releases](bugs/fixed/cluster/bug-status-misreports-undone-releases.md): `status` omitted a plant with a withdrawn policy, and named one with the released policy
+- [superseded-history-file-stays](bugs/fixed/cluster/bug-superseded-history-file-stays.md): An uncommitted history file was never deleted
 - [suspended-archive-permits-stale-reads](bugs/fixed/cluster/bug-suspended-archive-permits-stale-reads.md): Disks from a suspension of the archive answered stale reads
 - [suspended-sites-reuse-version-number](bugs/fixed/cluster/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites lost its version numbers
 - [suspension-during-recovery-revives-old-key](bugs/fixed/cluster/bug-suspension-during-recovery-revives-old-key.md): A suspension during a recovery made a revoked key valid again
@@ -597,6 +604,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
 - [changed-delimiter-blocks-corrections](bugs/fixed/site/bug-changed-delimiter-blocks-corrections.md): After a change of the delimiter, one correction stopped the site
 - [check-log-accepts-emptied-directory](bugs/fixed/site/bug-check-log-accepts-emptied-directory.md): `check-log` accepted a log that the agent refused
+- [check-log-refers-to-itself](bugs/fixed/site/bug-check-log-refers-to-itself.md): `check-log` advised running `check-log`
 - [clamping-residual-selects-a-row](bugs/fixed/site/bug-clamping-residual-selects-a-row.md): The difference from a clamped column could select a row
 - [cleared-error-code-keeps-bad-quality](bugs/fixed/site/bug-cleared-error-code-keeps-bad-quality.md): A cleared error code kept a row's bad quality
 - [clipping-bound-copies-a-row](bugs/fixed/site/bug-clipping-bound-copies-a-row.md): The clipping bound was one row's value
@@ -777,6 +785,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [shared-tag-test-reads-stale-problem](bugs/fixed/site/bug-shared-tag-test-reads-stale-problem.md): A consent test read an outdated heartbeat
 - [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
 - [shortened-last-value-is-ignored](bugs/fixed/site/bug-shortened-last-value-is-ignored.md): A correction of the last cell was taken for a cut response
+- [site-backup-beside-cluster-backup](bugs/fixed/site/bug-site-backup-beside-cluster-backup.md): A site's backup was accepted in a cluster's backup directory
 - [site-backup-loses-files](bugs/fixed/site/bug-site-backup-loses-files.md): A site's backup lost recorded rows, logs and directories
 - [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
 - [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
@@ -888,6 +897,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [optional-tag-drops-history](bugs/fixed/import/bug-optional-tag-drops-history.md): Recording an optional tag dropped the history
 - [other-quantity-json-unit-converts-value](bugs/fixed/import/bug-other-quantity-json-unit-converts-value.md): Another quantity's unit in a JSON cell converted the value
 - [overlapping-feed-hides-loss](bugs/fixed/import/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor
+- [parquet-dictionary-ignores-expansion-limit](bugs/fixed/import/bug-parquet-dictionary-ignores-expansion-limit.md): A small Parquet file could expand to gigabytes of text
 - [partial-reward-sum-hides-loss](bugs/fixed/import/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss
 - [point-id-line-hides-legend-change](bugs/fixed/import/bug-point-id-line-hides-legend-change.md): A second label hid a changed point
 - [preamble-metadata-read-as-unit-row](bugs/fixed/import/bug-preamble-metadata-read-as-unit-row.md): Metadata above the header became the second column's unit

@@ -82,7 +82,7 @@ fn warn_of_unknown_identity(client: &Client, identity: &Identity) {
     }
 }
 
-fn list_issued_identities(cluster_path: &Path) -> BTreeSet<String> {
+pub fn list_issued_identities(cluster_path: &Path) -> BTreeSet<String> {
     let text = fs::read_to_string(cluster_path.join(ISSUED_IDENTITIES_FILE)).unwrap_or_default();
     let directories = list_credentials_directories(cluster_path).unwrap_or_default().into_iter();
     let credentials =
@@ -93,10 +93,7 @@ fn list_issued_identities(cluster_path: &Path) -> BTreeSet<String> {
         .collect()
 }
 
-/// Call it before the credentials are written, since they can replace others in the cluster directory.
-pub fn record_issued_identity(cluster_path: &Path, identity: &Identity) {
-    let mut identities = list_issued_identities(cluster_path);
-    identities.insert(identity.to_string());
+pub fn save_issued_identities(cluster_path: &Path, identities: BTreeSet<String>) {
     let text = Vec::from_iter(identities).join("\n");
     // The cluster directory may be read-only.
     write_atomically(&cluster_path.join(ISSUED_IDENTITIES_FILE), text.as_bytes(), PRIVATE_MODE).ok();

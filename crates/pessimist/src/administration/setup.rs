@@ -14,7 +14,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
-use super::keys::{IssuedRole, list_known_revocations, record_issued_identity};
+use super::keys::{IssuedRole, list_issued_identities, list_known_revocations, save_issued_identities};
 use super::members::{Members, fetch_last_decision, fetch_revoked_identities, find_members, list_api_addresses};
 use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
@@ -172,8 +172,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             };
             let members = find_members(&cluster.path, &cluster.authority, proxy)?;
             let identity = Identity::new(role, name);
-            record_issued_identity(&cluster.path, &identity);
+            // The new credentials can replace others in the cluster directory.
+            let mut identities = list_issued_identities(&cluster.path);
             cluster.issue_member_credentials(&credentials, &identity, &members)?;
+            identities.insert(identity.to_string());
+            save_issued_identities(&cluster.path, identities);
             vec![credentials]
         }
     })
