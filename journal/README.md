@@ -206,6 +206,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [sensor-rests-from-the-start](bugs/open/bug-sensor-rests-from-the-start.md): A constraint's sensor that fails to a rest value before any advice hides violations (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
+- [shutdown-makes-price-change-a-fault](bugs/open/bug-shutdown-makes-price-change-a-fault.md): After a shutdown, a price change is flagged as a meter's step
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)

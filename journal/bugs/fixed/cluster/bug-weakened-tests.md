@@ -12,6 +12,7 @@ K39, J38, J39, J42 and J44. **Found by** reviewers of release 0.2.0.
   run of the default length must merge it. That test then failed in 2 of 4 runs, from [a bug in the merge](../learner/bug-flag-lapses-in-small-round.md).
 - **J44, fixed.** The fault test's own clients collapsed when CPU was short ([fault-test.md](../../../decisions/cluster/fault-test.md)), so it did not check overload. A client now resumes an upload at a node that has timed out,
   and doubles its timeout up to 20 s while every node does. `test_client_completes_an_upload_that_takes_longer_than_its_timeout` shows that, and the campaign `overload` stops all replicas for three quarters of the time beside a flood.
+  **That check is weaker than it first was:** it required publications during the overload, and since 11b500d1 only an upload in each of three new rounds, and a publication afterwards. A second reader rejected that change.
   That campaign requires an upload in each of three rounds meanwhile, and a publication only afterwards. Its first form required publications under the overload, which depend on the speed of the machine, so no test checks those.
 
 ## Weakened after 0.2.0
