@@ -670,6 +670,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
 - [later-cost-column-is-uploaded](bugs/fixed/site/bug-later-cost-column-is-uploaded.md): A cost column that a later task introduced was uploaded
+- [lease-of-earlier-owner-returns](bugs/fixed/site/bug-lease-of-earlier-owner-returns.md): The lease of an earlier owner applied again
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
 - [live-advice-keeps-moved-directory](bugs/fixed/site/bug-live-advice-keeps-moved-directory.md): No withdrawal reached a live process after a move of `data_directory`
 - [local-copy-overwrites-original-through-archive](bugs/fixed/site/bug-local-copy-overwrites-original-through-archive.md): A night in a copy of `local`'s output replaced the original's history

@@ -27,6 +27,8 @@ const DIRECTORY_PREFIX: &str = "pessimist-lease-";
 const LEASE_FILE: &str = "lease.json";
 /// The plant's last command. It has its own file, so that the agent and the command need no common lock.
 const HOLD_FILE: &str = "hold.json";
+/// In `data_directory`. Holds [`EndedLeases`].
+const ENDED_LEASES_FILE: &str = "ended-leases.json";
 const ROOT_USER_ID: u32 = 0;
 
 /// Orders the files that different accounts have written.
@@ -35,6 +37,13 @@ struct Timestamped<T> {
     written_at: BootTime,
     #[serde(flatten)]
     contents: T,
+}
+
+/// The directories of other accounts from which a lease could not be removed. A later lease in one of them applies.
+#[derive(Serialize, Deserialize)]
+struct EndedLeases {
+    ended_at: BootTime,
+    directories: Vec<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -81,10 +90,19 @@ impl LeaseDirectory {
     fn read_newest_file<T: DeserializeOwned>(&self, suffix: &str, mut user_ids: Vec<u32>) -> Option<T> {
         let name = self.get_file_name(suffix)?;
         user_ids.dedup();
+        let is_ended = |directory: &PathBuf, written_at: &BootTime| {
+            let ended = read_record::<EndedLeases>(&self.data_directory.join(ENDED_LEASES_FILE)).ok().flatten();
+            ended.is_some_and(|EndedLeases { ended_at, directories }| {
+                directories.contains(directory)
+                    && ended_at.measure_age().is_some()
+                    && written_at.get_uptime_ms() < ended_at.get_uptime_ms()
+            })
+        };
         let directories = user_ids.into_iter().map(|user_id| self.get_directory_path(user_id));
-        let files = directories
-            .filter(|directory| self.check_owner(directory).is_ok())
-            .filter_map(|directory| read_record::<Timestamped<T>>(&directory.join(&name)).ok()?);
+        let files = directories.filter(|directory| self.check_owner(directory).is_ok()).filter_map(|directory| {
+            let file = read_record::<Timestamped<T>>(&directory.join(&name)).ok()??;
+            (suffix != LEASE_FILE || !is_ended(&directory, &file.written_at)).then_some(file)
+        });
         files.max_by_key(|file| file.written_at.get_uptime_ms()).map(|file| file.contents)
     }
 
@@ -121,6 +139,7 @@ impl LeaseDirectory {
     pub(crate) fn remove_other_leases(&self) {
         let Some(name) = self.get_file_name(LEASE_FILE) else { return };
         let own_paths = self.list_user_ids().map(|user_id| self.get_directory_path(user_id));
+        let mut directories = Vec::new();
         for entry in fs::read_dir(TMPFS_DIRECTORY).into_iter().flatten().flatten() {
             if own_paths.contains(&entry.path()) {
                 // A live process of release 0.4.0 reads this name, which no agent updates.
@@ -128,8 +147,15 @@ impl LeaseDirectory {
             } else if entry.file_name().to_string_lossy().starts_with(DIRECTORY_PREFIX)
                 && entry.file_type().is_ok_and(|file_type| file_type.is_dir())
             {
-                fs::remove_file(entry.path().join(&name)).ok();
+                let path = entry.path().join(&name);
+                directories.extend((fs::remove_file(&path).is_err() && path.exists()).then(|| entry.path()));
             }
+        }
+        // The lease of an earlier owner would apply again if `data_directory` returned to that account.
+        if !directories.is_empty() {
+            let ended = EndedLeases { ended_at: BootTime::read_now(), directories };
+            write_record(&self.data_directory.join(ENDED_LEASES_FILE), &ended, PUBLIC_MODE)
+                .unwrap_or_else(|error| tracing::warn!("cannot end the lease of another account: {error:#}"));
         }
     }
 

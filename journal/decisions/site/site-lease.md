@@ -47,7 +47,7 @@ histories leave the same files, so no further file could fix it.
 - A deleted directory is no longer rebuilt from the running agent's memory. It needs `policy resume`.
 - An earlier copy of the directory still has earlier budgets of the supervisor. Nothing detects that now.
 - A withdrawal that the cluster has not confirmed, followed by a reboot onto an earlier copy, leaves no trace. The command warns of it.
-- The lease of an earlier owner is not ended. It applies again if `data_directory` returns to that owner within 72 hours, in the same boot, and without an agent.
+- Only [a file in `data_directory`](../../bugs/fixed/site/bug-lease-of-earlier-owner-returns.md) ends the lease of an earlier owner, so a copy from before the change of owner brings that lease back.
 - A [recovery together with an earlier copy of the site](../../bugs/fixed/site/bug-recovery-and-site-copy-lose-hold.md) loses a hold that no witness has stored.
 - No lease stops a program that reads `policy.onnx` itself.
 - A site that a restore has lost gets the same refusal as a revoked one, so it also ends its policy until it enrols again.
