@@ -835,6 +835,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [absent-sensor-blocks-advice](bugs/fixed/import/bug-absent-sensor-blocks-advice.md): Advice enforced the constraint of a sensor that import calls absent
 - [added-series-column-doubles-recorded-steps](bugs/fixed/import/bug-added-series-column-doubles-recorded-steps.md): A new series column doubled the recorded steps
 - [analysis-of-other-columns](bugs/fixed/import/bug-analysis-of-other-columns.md): A site judged a release on another task's columns
+- [bad-readings-delay-an-update](bugs/fixed/import/bug-bad-readings-delay-an-update.md): Bad readings moved a slow counter's consumption to other steps
 - [check-log-aborts-after-import](bugs/fixed/import/bug-check-log-aborts-after-import.md): `check-log` aborted after the import under a limit on the address space
 - [clock-setback-drops-recorded-steps](bugs/fixed/import/bug-clock-setback-drops-recorded-steps.md): After a clock correction, `control` acted but recorded nothing
 - [coarse-live-constraint-declined](bugs/fixed/import/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen

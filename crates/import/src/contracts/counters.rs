@@ -111,7 +111,8 @@ fn interpolate_counter(
     let mut values: Vec<(usize, f64)> = Vec::new();
     // The latest reading that was the true count, the latest change, and the first of `values` after the former.
     let (mut anchor, mut change, mut pending_index) = (None::<(i64, f64)>, None::<(i64, f64)>, 0);
-    let mut follows_invalid = false;
+    // `has_repeated` is false in a feed that marks every step between two updates as invalid.
+    let (mut follows_invalid, mut has_repeated) = (false, false);
     for row in rows.clone() {
         let (time, value) = (steps.timestamps[row], steps.get_value(row, contract.slot));
         // An invalid reading may have marked a reset, a jump or a frozen counter. Otherwise the count continues.
@@ -119,14 +120,15 @@ fn interpolate_counter(
             let max_increase = contract.counter.map_or(0.0, |counter| counter.max_increase);
             !(0.0..=max_increase).contains(&(value - previous)) || time - change_time > timeout
         };
-        // A reset meter keeps its schedule. Any other first reading may repeat an update that an invalid one has hidden.
-        let is_update_after_reset = follows_invalid
-            && change.is_some_and(|(change_time, previous)| {
-                let elapsed = time - change_time;
-                value < previous
-                    && elapsed <= timeout
-                    && (elapsed + grid.tolerance) % interval.max(1) <= 2 * grid.tolerance
-            });
+        // A meter keeps its schedule, also across a reset. A reading off that schedule may repeat an update that an
+        // invalid one has hidden.
+        let is_on_schedule = change.is_some_and(|(change_time, _)| {
+            let elapsed = time - change_time;
+            elapsed <= timeout && (elapsed + grid.tolerance) % interval.max(1) <= 2 * grid.tolerance
+        });
+        let is_update_after_reset =
+            follows_invalid && is_on_schedule && change.is_some_and(|(_, previous)| value < previous);
+        let may_be_late = follows_invalid && has_repeated && !is_on_schedule;
         if value.is_finite()
             && std::mem::take(&mut follows_invalid)
             && (!is_slow || change.is_some_and(is_discontinuous))
@@ -140,11 +142,12 @@ fn interpolate_counter(
             continue;
         }
         let is_unchanged = change.is_some_and(|(_, previous)| value == previous);
+        has_repeated |= is_unchanged;
         let is_idle = is_unchanged && contract.meets_idle_condition(steps, rows.start, row, settings);
         let is_exact = match change {
             None => !is_slow || is_update_after_reset,
             Some((change_time, _)) if is_unchanged => is_idle || time - change_time >= idle_delay - grid.tolerance,
-            Some((change_time, _)) => !is_slow || find_period(time) != find_period(change_time),
+            Some((change_time, _)) => !is_slow || !may_be_late && find_period(time) != find_period(change_time),
         };
         if !is_unchanged || is_idle {
             change = Some((time, value));

@@ -131,12 +131,30 @@ fn bad_readings_that_hide_the_first_update_after_a_reset_change_no_reward() {
         format!("{TASK}inputs = [{{ name = 'meter', min = 0, max = 1e9 }}]\nreward.expression = 'meter - next(meter)'");
     for bad_steps in [0..37, 0..50, 20..71, 30..72, 36..40] {
         let csv = create_csv(&HEADER.replace("reward", "meter"), 2880, |index| {
-            // The first day follows no reset.
-            let is_bad = index >= 288 && bad_steps.contains(&(index % 288));
+            let is_bad = bad_steps.contains(&(index % 288));
             format_row(300 * index, index, &if is_bad { "Bad".into() } else { (index % 288 / 36).to_string() })
         });
         let (_, report) = import_files(&task, &[csv], "").unwrap();
         assert_eq!(get_range(&report, "reward"), (-1.0 / 36.0, -1.0 / 36.0), "{bad_steps:?}");
+    }
+}
+
+#[test]
+fn bad_readings_that_hide_an_update_change_no_reward() {
+    let task =
+        format!("{TASK}inputs = [{{ name = 'meter', min = 0, max = 1e9 }}]\nreward.expression = 'meter - next(meter)'");
+    // Each case has a period, and its steps without a reading.
+    for (period, bad_steps) in [(288, 36..71), (288, 30..40), (36, 35..36), (36, 1..36)] {
+        let csv = create_csv(&HEADER.replace("reward", "meter"), 2880, |index| {
+            let is_bad = bad_steps.contains(&(index % period));
+            format_row(300 * index, index, &if is_bad { "Bad".into() } else { (index / 36).to_string() })
+        });
+        let (_directory, paths) = crate::support::write_files(&[csv]);
+        let plant = toml::from_str("signals.columns.meter = { kind = 'counter', interval_seconds = 10800 }").unwrap();
+        let task = pessimist_task::Task::parse_toml(&task).unwrap();
+        let (_, report) = pessimist_import::import_log(&task, &paths, &plant).unwrap();
+        assert_eq!(get_range(&report, "reward"), (-1.0 / 36.0, -1.0 / 36.0), "{bad_steps:?}");
+        assert!(report.transition_count > 2300, "{bad_steps:?}: {}", report.transition_count);
     }
 }
 
