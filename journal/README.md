@@ -181,6 +181,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [corrected-unit-is-ignored](bugs/open/bug-corrected-unit-is-ignored.md): A corrected unit needs a setting
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
+- [decimal-pump-names-are-merged](bugs/open/bug-decimal-pump-names-are-merged.md): The actions of the pumps `1.1` and `1.2` are merged
 - [earlier-file-keeps-integers](bugs/open/bug-earlier-file-keeps-integers.md): A copy in an earlier file can conflict with a later correction
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [far-shifted-quarter-without-roles](bugs/open/bug-far-shifted-quarter-without-roles.md): A quarter that logs its setpoints far too low can ruin the shared policy
@@ -208,6 +209,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [shutdown-makes-price-change-a-fault](bugs/open/bug-shutdown-makes-price-change-a-fault.md): After a shutdown, a price change is flagged as a meter's step
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
+- [small-coefficient-leaves-product-unclamped](bugs/open/bug-small-coefficient-leaves-product-unclamped.md): The square root of a product of 0 drops its rows
+- [tag-description-needs-the-tag-name](bugs/open/bug-tag-description-needs-the-tag-name.md): A unit in a tag's description counts only after the tag's exact name
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [unlogged-combinations](bugs/open/bug-unlogged-combinations.md): The policy enters combinations that no site has logged
