@@ -1105,6 +1105,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [two-separate-markers-pause-for-a-year](bugs/fixed/supervisor/bug-two-separate-markers-pause-for-a-year.md): Two markers over an hour apart exhausted the year's budget
 - [two-wrong-readings-pause-for-a-year](bugs/fixed/supervisor/bug-two-wrong-readings-pause-for-a-year.md): Two wrong readings paused advice for a year
 - [unbounded-trial-harm](bugs/fixed/supervisor/bug-unbounded-trial-harm.md): Nothing bounded a trial's harm
+- [undone-limit-stops-control](bugs/fixed/supervisor/bug-undone-limit-stops-control.md): An undone edit of a limit stopped `control` at the next task change
 - [unfollowed-advice](bugs/fixed/supervisor/bug-unfollowed-advice.md): Ignored advice widened the trust region
 - [unlogged-harm-within-allowance](bugs/fixed/supervisor/bug-unlogged-harm-within-allowance.md): A cost without a reading was charged only as time
 - [unreadable-violation](bugs/fixed/supervisor/bug-unreadable-violation.md): A violation beyond the sensor's range cost nothing

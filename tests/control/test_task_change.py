@@ -74,3 +74,19 @@ async def test_a_task_change_accepts_no_truncated_config(alliance, tmp_path):
         assert not is_restarted() and "the end of the file is missing" in site.read_output()
         config_path.write_text(config)
         await site.wait_until(is_restarted, "the second start")
+
+
+async def test_a_task_change_accepts_the_config_after_an_undone_edit(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        format_config = site.format_config
+        site.format_config = lambda *arguments: format_config(*arguments) + "\n[limits.pump_capacity]\nmax = 1.1\n"
+        site.start_control()
+        await site.wait_for_output("connected; waiting")
+        config_path, task_path = tmp_path / "control.toml", tmp_path / "data/released/task.toml"
+        config = config_path.read_text()
+        # Neither the running service nor the next one accepts a minimum above the maximum.
+        config_path.write_text(config + "min = 5\n")
+        task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
+        await site.wait_for_output("until this is corrected")
+        config_path.write_text(config)
+        await site.wait_until(lambda: site.read_output().count(" started") >= 2, "the second start")

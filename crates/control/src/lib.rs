@@ -39,7 +39,13 @@ use tokio_util::sync::CancellationToken;
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs until `shutdown` is cancelled, or a step cannot be recorded. A lost connection is retried indefinitely.
-pub async fn run_control(inputs: &ControlInputs<'_>, shutdown: &CancellationToken) -> anyhow::Result<()> {
+///
+/// `limits_watcher` is that of the service under the previous task, so that a truncated config lifts no limit.
+pub async fn run_control(
+    inputs: &ControlInputs<'_>,
+    limits_watcher: &mut Option<LimitsWatcher>,
+    shutdown: &CancellationToken,
+) -> anyhow::Result<()> {
     ensure!(!inputs.site.data_directory.as_os_str().is_empty(), "the site's config needs `data_directory`");
     let mut is_enrolled = false;
     loop {
@@ -50,8 +56,12 @@ pub async fn run_control(inputs: &ControlInputs<'_>, shutdown: &CancellationToke
         }
         let lock = ServiceLock::acquire_lock(&inputs.get_state_directory())?;
         let result = match ["opc_ua", "modbus"].map(|key| inputs.site.control.contains_key(key)) {
-            [true, false] => service::run_service::<opc_ua::OpcUaConnection>(inputs, lock, shutdown).await,
-            [false, true] => service::run_service::<modbus::ModbusConnection>(inputs, lock, shutdown).await,
+            [true, false] => {
+                service::run_service::<opc_ua::OpcUaConnection>(inputs, lock, limits_watcher, shutdown).await
+            }
+            [false, true] => {
+                service::run_service::<modbus::ModbusConnection>(inputs, lock, limits_watcher, shutdown).await
+            }
             _ => bail!("the site's config needs exactly one of [control.opc_ua] and [control.modbus]"),
         };
         match result {

@@ -40,7 +40,7 @@ struct Service<'a, C: Connection> {
     inputs: &'a ControlInputs<'a>,
     config: &'a ControlConfig<C>,
     lock: ServiceLock,
-    limits_watcher: LimitsWatcher,
+    limits_watcher: &'a mut LimitsWatcher,
     shutdown: &'a CancellationToken,
     reader: InputReader<'a, C>,
     controller: Controller,
@@ -53,15 +53,23 @@ struct Service<'a, C: Connection> {
 pub async fn run_service<C: Connection>(
     inputs: &ControlInputs<'_>,
     lock: ServiceLock,
+    limits_watcher: &mut Option<LimitsWatcher>,
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
+    let next_watcher = match limits_watcher {
+        Some(earlier) => earlier
+            .create_successor(inputs.site, inputs.task)
+            .map_err(|error| error.context(format!("cannot apply the limits in {}", inputs.config_path.display())))?,
+        None => LimitsWatcher::new(Some(inputs.config_path), inputs.site, inputs.task),
+    };
     let config = &ControlConfig::<C>::from_inputs(inputs)?;
     let controller = Controller::new(inputs, config.mode, config.series.as_deref(), config.read.keys())?;
     let mut service = Service {
         inputs,
         config,
         lock,
-        limits_watcher: LimitsWatcher::new(Some(inputs.config_path), inputs.site, inputs.task),
+        // Only limits that a service has accepted are compared with a later file.
+        limits_watcher: limits_watcher.insert(next_watcher),
         shutdown,
         reader: InputReader::new(config, controller.get_sensor_change()),
         controller,

@@ -4,7 +4,6 @@ use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use pessimist_control::{ControlInputs, FileWatcher, LimitsWatcher, run_control};
 use pessimist_protocol::runtime::listen_for_termination;
 use pessimist_site_store::SiteConfig;
@@ -50,7 +49,6 @@ impl Arguments {
 
     /// Runs the service until a signal, or until the task has changed. The service returns the plant to its own
     /// controller before it ends. `mode` is `control.mode` at the process's start, since only a restart may apply an edit.
-    /// `limits_watcher` follows the config from one call to the next, so that a truncated file lifts no limit.
     async fn control_plant(
         &self,
         mode: &OnceCell<Option<toml::Value>>,
@@ -62,11 +60,6 @@ impl Arguments {
         let mode = mode.get_or_init(|| edited_mode).as_ref();
         site.control.extend(mode.map(|mode| (MODE_KEY.into(), mode.clone())));
         let task = self.load_task(&site)?;
-        let limits_watcher = limits_watcher.insert(match limits_watcher.as_ref() {
-            Some(earlier) => (earlier.create_successor(&site, &task))
-                .with_context(|| format!("cannot apply the limits in {}", self.config.display()))?,
-            None => LimitsWatcher::new(Some(&self.config), &site, &task),
-        });
         let policy_path = self.policy.clone().unwrap_or(site.get_policy_path());
         let inputs = ControlInputs { task: &task, site: &site, config_path: &self.config, policy_path: &policy_path };
         let stop = shutdown.child_token();
@@ -77,7 +70,6 @@ impl Arguments {
             while !(watchers.iter_mut().any(FileWatcher::has_changed)
                 && self.load_task(&site).is_ok_and(|next| next != task))
             {
-                limits_watcher.reload_limits(|_| Ok(()));
                 tokio::time::sleep(TASK_CHECK_INTERVAL).await;
             }
             tracing::info!("the task has changed");
@@ -85,7 +77,7 @@ impl Arguments {
             std::future::pending().await
         };
         tokio::select! {
-            result = run_control(&inputs, &stop) => result,
+            result = run_control(&inputs, limits_watcher, &stop) => result,
             result = stop_at_change => result,
         }
     }

@@ -167,9 +167,10 @@ async fn enrolled_site_writes_nothing_before_a_late_mount_and_continues_the_disk
 
     let (task, policy_path) = (Task::parse_toml(TASK_TEXT).unwrap(), &mount_point.join("policy.onnx"));
     let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
+    let mut limits_watcher = None;
     let shutdown = CancellationToken::new();
     // The service runs first, until it waits.
-    let (result, ()) = tokio::join!(biased; crate::run_control(&inputs, &shutdown), async {
+    let (result, ()) = tokio::join!(biased; crate::run_control(&inputs, &mut limits_watcher, &shutdown), async {
         assert_eq!(std::fs::read_dir(&mount_point).unwrap().count(), 1, "the service wrote to the mount point");
         mount_disk(&mount_point, "disk");
         listener.accept().await.unwrap();
@@ -189,20 +190,21 @@ async fn late_mount_keeps_the_lock_against_a_second_service() {
     let site = create_modbus_site(&mount_point, &listener);
     let (task, policy_path) = (Task::parse_toml(TASK_TEXT).unwrap(), &mount_point.join("policy.onnx"));
     let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
+    let mut limits_watcher = None;
     let (first_shutdown, second_shutdown) = (CancellationToken::new(), CancellationToken::new());
     second_shutdown.cancel();
     let start_second_service = async {
         listener.accept().await.unwrap();
-        assert!(crate::run_control(&inputs, &second_shutdown).await.is_err());
+        assert!(crate::run_control(&inputs, &mut None, &second_shutdown).await.is_err());
         mount_disk(&mount_point, "disk");
         // Between these connections, the first service runs a whole iteration on the mounted disk.
         for _ in 0..2 {
             listener.accept().await.unwrap();
         }
-        crate::run_control(&inputs, &second_shutdown).await
+        crate::run_control(&inputs, &mut None, &second_shutdown).await
     };
     tokio::select! {
-        result = crate::run_control(&inputs, &first_shutdown) => panic!("the first service ended: {result:?}"),
+        result = crate::run_control(&inputs, &mut limits_watcher, &first_shutdown) => panic!("the first service ended: {result:?}"),
         result = start_second_service => assert!(result.is_err(), "a second service started after the mount"),
     }
 }
