@@ -76,3 +76,5 @@ That change's effect on failures was not measured by itself. The next three cold
 | A task change in `control` | The task changed before the first start had connected, so the awaited line appeared only once | The test waits for that line first |
 | The gate's test saw a score of the previous run | A small step on the model's grid repeated a refused candidate, whose score the script had kept | The refused scores are deleted between the runs |
 | Three campaigns missed a liveness bound | Inferred: starvation. Their logs show pings over loopback timing out, and each step advancing, but in 3 to 10 s | None |
+
+In a later run, a paused agent continued, and a page test failed. The shell that had started CI in the background exited in that second, and Linux sends `SIGCONT` to a process group that becomes orphaned. Start a background run with `setsid`.
